@@ -25,6 +25,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator"
 	"github.com/harborlight/fairshare/internal/coordinator/server"
+	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
 	"github.com/harborlight/fairshare/internal/store/storetest"
@@ -110,16 +111,16 @@ func operate[T any](c *cluster, coordinator int, method, path, body string) (ans
 	return answer
 }
 
-func library() server.Caller { return server.Caller{Tenant: "library"} }
+func library() httpapi.Caller { return httpapi.Caller{Tenant: "library"} }
 
 func (c *cluster) submit() string {
 	spec := crawl.DefaultSpec()
 	spec.Seeds = []string{"http://news.test/"}
-	return must(c.servers[1].CreateCrawl(c.ctx, library(), spec, "")).ID
+	return must(c.servers[1].Crawls.CreateCrawl(c.ctx, library(), spec, "")).ID
 }
 
 func (c *cluster) partition(id string) api.Partition {
-	return must(c.servers[2].Partitions(c.ctx, library(), id))[0]
+	return must(c.servers[2].Crawls.Partitions(c.ctx, library(), id))[0]
 }
 
 // A full Ceph does not say so. It stalls, while a polite crawl goes on fetching.
@@ -130,7 +131,7 @@ func TestStatusBlamesAStoreThatTakesNothing(t *testing.T) {
 		for _, down := range []bool{true, false} {
 			storeDown.Store(down)
 			time.Sleep(8 * time.Second)
-			if got := must(c.servers[2].Crawl(c.ctx, library(), id)).Standing.Limit; (got == "store") != down {
+			if got := must(c.servers[2].Crawls.Crawl(c.ctx, library(), id)).Standing.Limit; (got == "store") != down {
 				c.Errorf("with the store down=%v, the crawl is limited by %q", down, got)
 			}
 		}
@@ -147,7 +148,7 @@ func TestStatusShowsTheLeadersStandingAndDoesWithout(t *testing.T) {
 		}{{0, 3}, {-1, 0}, {1, 3}, {2, 3}} {
 			c.leader.Store(step.leader)
 			time.Sleep(8 * time.Second)
-			if got := must(c.servers[2].Crawl(c.ctx, library(), id)); got.Standing.Demand != step.demand || got.State != crawl.Running {
+			if got := must(c.servers[2].Crawls.Crawl(c.ctx, library(), id)); got.Standing.Demand != step.demand || got.State != crawl.Running {
 				c.Errorf("with leader %d: %s, %+v", step.leader, got.State, got.Standing)
 			}
 		}
@@ -298,30 +299,30 @@ func TestSwampedStoreIsNotMistakenForCutsAndDoesNotHideOne(t *testing.T) {
 
 func TestAnotherTenantsCrawlIsLikeNone(t *testing.T) {
 	simulate(t, func(c *cluster) {
-		id, b, stranger := c.submit(), c.servers[0], server.Caller{Tenant: "museum"}
+		id, b, stranger := c.submit(), c.servers[0], httpapi.Caller{Tenant: "museum"}
 		errorOf := func(_ any, err error) error { return err }
 		attempts := func(id string) []error {
 			return []error{
-				errorOf(b.Crawl(c.ctx, stranger, id)),
-				errorOf(b.UpdateCrawl(c.ctx, stranger, id, func(*crawl.Spec) error { return nil })),
-				errorOf(b.SuspendCrawl(c.ctx, stranger, id)),
-				errorOf(b.ResumeCrawl(c.ctx, stranger, id)),
-				errorOf(b.CancelCrawl(c.ctx, stranger, id)),
-				errorOf(b.Partitions(c.ctx, stranger, id)),
-				errorOf(b.OpenArchive(c.ctx, stranger, id)),
-				b.DeleteCrawl(c.ctx, stranger, id),
+				errorOf(b.Crawls.Crawl(c.ctx, stranger, id)),
+				errorOf(b.Crawls.UpdateCrawl(c.ctx, stranger, id, func(*crawl.Spec) error { return nil })),
+				errorOf(b.Crawls.SuspendCrawl(c.ctx, stranger, id)),
+				errorOf(b.Crawls.ResumeCrawl(c.ctx, stranger, id)),
+				errorOf(b.Crawls.CancelCrawl(c.ctx, stranger, id)),
+				errorOf(b.Crawls.Partitions(c.ctx, stranger, id)),
+				errorOf(b.Reading.OpenArchive(c.ctx, stranger, id)),
+				b.Crawls.DeleteCrawl(c.ctx, stranger, id),
 			}
 		}
 		missing := attempts("missing")
 		for i, err := range attempts(id) {
-			if server.Status(err) != http.StatusNotFound || err.Error() != missing[i].Error() {
+			if httpapi.Status(err) != http.StatusNotFound || err.Error() != missing[i].Error() {
 				c.Errorf("call %d: %v, against %v", i, err, missing[i])
 			}
 		}
-		if page := must(b.ListCrawls(c.ctx, stranger, api.CrawlQuery{Tenant: "library", Limit: 10})); len(page.Crawls) > 0 {
+		if page := must(b.Crawls.ListCrawls(c.ctx, stranger, api.CrawlQuery{Tenant: "library", Limit: 10})); len(page.Crawls) > 0 {
 			c.Errorf("the stranger's list: %+v", page)
 		}
-		archive := must(b.OpenArchive(c.ctx, library(), id))
+		archive := must(b.Reading.OpenArchive(c.ctx, library(), id))
 		defer archive.Close()
 		if len(must(io.ReadAll(archive))) == 0 {
 			c.Error("the owner's archive lacks its warcinfo record")
@@ -386,7 +387,7 @@ func TestACrawlOfManySeedsIsRefusedWhileTheStoreIsAway(t *testing.T) {
 		for i := range crawl.MaxInlineSeeds + 1 {
 			spec.Seeds = append(spec.Seeds, fmt.Sprint("http://news.test/", i))
 		}
-		_, err := c.servers[0].CreateCrawl(c.Context(), server.Caller{Tenant: "operator", Operator: true}, spec, "")
+		_, err := c.servers[0].Crawls.CreateCrawl(c.Context(), httpapi.Caller{Tenant: "operator", Operator: true}, spec, "")
 		if err == nil {
 			t.Error("it was accepted, although its seeds lie nowhere")
 		}

@@ -33,7 +33,7 @@ func TestEveryCoordinatorTimesStartsAndRecoveriesAcrossLeaders(t *testing.T) {
 		if p := operate[api.Promises](c, 0, "GET", "/v1/cluster/promises", ""); p.Recovering != 1 {
 			c.Errorf("before a page is saved, %d crawls are recovering", p.Recovering)
 		}
-		if limit := must(c.servers[2].Crawl(c.ctx, library(), id)).Standing.Limit; limit != "recovery" {
+		if limit := must(c.servers[2].Crawls.Crawl(c.ctx, library(), id)).Standing.Limit; limit != "recovery" {
 			c.Errorf("its owner is told that it is limited by %q", limit)
 		}
 		time.Sleep(time.Second)

@@ -18,7 +18,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/coordinator/fixity"
 	"github.com/harborlight/fairshare/internal/coordinator/public"
-	"github.com/harborlight/fairshare/internal/coordinator/server"
+	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/member"
@@ -145,7 +145,7 @@ func Run(ctx context.Context, cfg Config) error {
 	tasks.Go(func() error { return nodeServer.Serve(nodeListener) })
 	tasks.Go(func() error { return serveAPI(running, cfg, c, apiListener, secure) })
 	if publicListener != nil {
-		tasks.Go(func() error { return server.ServeStrangers(running, publicListener, secure, c.NewPublic(), cfg.Log) })
+		tasks.Go(func() error { return httpapi.ServeStrangers(running, publicListener, secure, c.NewPublic(), cfg.Log) })
 	}
 	tasks.Go(func() error {
 		err := runOnMember(running, cfg, c, &identity, &joined)
@@ -238,7 +238,7 @@ func apiSecurity(cfg Config) (*tls.Config, error) {
 func serveAPI(ctx context.Context, cfg Config, c *Coordinator, listener net.Listener, secure *tls.Config) error {
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(c.observer.Metrics(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	return server.Serve(ctx, listener, secure, c.server.Handler(metrics), cfg.Log)
+	return httpapi.Serve(ctx, listener, secure, c.server.Handler(metrics), cfg.Log)
 }
 
 // errStaysOut is the errOutvoted of a coordinator that has not run yet, and so still can.

@@ -69,10 +69,10 @@ func TestWebhooksOutlastAChangeOfTheClustersSecret(t *testing.T) {
 			running.Go(func() { _ = node.Run(ctx, client, func() bool { return true }) })
 			time.Sleep(time.Second)
 			if i == 0 {
-				hook := must(node.Server().CreateWebhook(ctx, library(), api.WebhookRequest{URL: "http://127.0.0.1/"}, ""))
+				hook := must(node.Server().Admin.CreateWebhook(ctx, library(), api.WebhookRequest{URL: "http://127.0.0.1/"}, ""))
 				verifier.Store(must(standardwebhooks.NewWebhook(hook.Secret)))
 			}
-			must(node.Server().CreateCrawl(ctx, library(), spec, ""))
+			must(node.Server().Crawls.CreateCrawl(ctx, library(), spec, ""))
 			if time.Sleep(20 * time.Second); received.Load() != life.received {
 				t.Errorf("in life %d, %+v: %d events have arrived", i, life, received.Load())
 			}

@@ -140,7 +140,7 @@ func (s ledgerService) Announce(ctx context.Context, report *wire.RendererReport
 }
 
 func (s ledgerService) Locate(ctx context.Context, request *wire.ManifestRequest) (*wire.Manifest, error) {
-	manifest, err := s.server.ManifestForWorker(ctx, request.Crawl)
+	manifest, err := s.server.Reading.ManifestForWorker(ctx, request.Crawl)
 	if errors.Is(err, ledger.ErrNotFound) {
 		return nil, status.Error(codes.NotFound, err.Error())
 	}

@@ -38,7 +38,7 @@ func TestEveryRepeatIsConfirmedByAStoreThatIsAlwaysBehind(t *testing.T) {
 		statusOf(h, "POST /v1/tenants", `{"name": "user0", "max_running": 0}`)
 		c, err := insist(r.cluster, func(ctx context.Context, b *server.Server) (api.Crawl, error) {
 			u := newUser(r.cluster, r.dice, 0)
-			return b.CreateCrawl(ctx, u.caller(), u.spec, "k")
+			return b.Crawls.CreateCrawl(ctx, u.caller(), u.spec, "k")
 		})
 		check(err)
 		r.troubled = append(r.troubled, interval{r.now(), never})

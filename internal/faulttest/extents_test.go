@@ -102,7 +102,7 @@ func (r *run) judgeExtents() {
 }
 
 func (u *user) compareFiles(ctx context.Context, b *server.Server) (objects []string, _ error) {
-	s, source := u.c.objects.Store, b.Manifests(u.caller(), u.id)
+	s, source := u.c.objects.Store, b.Reading.Manifests(u.caller(), u.id)
 	m, err := source(ctx)
 	if err == nil {
 		err = u.download()

@@ -37,7 +37,7 @@ func TestTheIndexAgreesWithTheArchiveThroughAStormOfFaults(t *testing.T) {
 // compareIndex reports a breach unless the index has exactly the records of a download.
 func (u *user) compareIndex(x *archive.Index) error {
 	_, err := try(u.c, func(ctx context.Context, b *server.Server) (none struct{}, _ error) {
-		source := b.Manifests(u.caller(), u.crawlID())
+		source := b.Reading.Manifests(u.caller(), u.crawlID())
 		reader, err := archive.Open(ctx, u.c.objects.Store, source)
 		if err != nil {
 			return none, err

@@ -116,7 +116,7 @@ func (u *user) judgeCrawl(log []request) {
 		u.judgeMore(final, saved, failed)
 	}
 	page, err := insist(c, func(ctx context.Context, b *server.Server) (api.CrawlPage, error) {
-		return b.ListCrawls(ctx, u.caller(), api.CrawlQuery{Limit: 10})
+		return b.Crawls.ListCrawls(ctx, u.caller(), api.CrawlQuery{Limit: 10})
 	})
 	if len(page.Crawls) != 1 {
 		c.breach("one idempotency key of %s made %d crawls: %v", u.name, len(page.Crawls), err)

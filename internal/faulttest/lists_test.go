@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/server"
+	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/ledger"
@@ -59,7 +60,7 @@ func (u *user) addSeedsOneByOne(d *dice) {
 		u.plan = append(u.plan, wish{d.between(0, 2*u.site.latency), func() {
 			_, err := insist(u.c, func(ctx context.Context, b *server.Server) (api.Crawl, error) {
 				defer b.Confirm(ctx)
-				return b.AddSeeds(ctx, server.Caller{Tenant: u.name, Key: fmt.Sprint(n)}, u.id, strings.NewReader(u.site.url(n)), "")
+				return b.Crawls.AddSeeds(ctx, httpapi.Caller{Tenant: u.name, Key: fmt.Sprint(n)}, u.id, strings.NewReader(u.site.url(n)), "")
 			})
 			if err != nil && !errors.Is(err, ledger.ErrConflict) {
 				u.c.breach("%s cannot add a seed: %v", u.name, err)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/server"
+	"github.com/harborlight/fairshare/internal/coordinator/server/crawls"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
@@ -23,7 +24,7 @@ func TestRepeatedCancelHoldsAlthoughWorkersDoNotHearOfIt(t *testing.T) {
 		_, _ = try(u.c, func(ctx context.Context, b *server.Server) (api.Crawl, error) {
 			ctx, hangUp := context.WithTimeout(ctx, 50*ms) // so the first answer is lost
 			defer hangUp()
-			return b.CancelCrawl(ctx, u.caller(), u.id)
+			return b.Crawls.CancelCrawl(ctx, u.caller(), u.id)
 		})
 		u.cancel()
 	})
@@ -31,7 +32,7 @@ func TestRepeatedCancelHoldsAlthoughWorkersDoNotHearOfIt(t *testing.T) {
 
 func TestSuspendHoldsAlthoughWorkersDoNotHearOfIt(t *testing.T) {
 	orderUnheard(t, func(u *user) {
-		u.change("suspend", (*server.Server).SuspendCrawl)
+		u.change("suspend", (*crawls.Service).SuspendCrawl)
 		u.locked(func() { u.quiet = append(u.quiet, interval{u.c.now(), never}) })
 		u.c.sleep(4 * second)
 		u.cancel()
@@ -127,7 +128,7 @@ func TestCancellingALargeCrawlDoesNotWaitForAStoreThatIsAway(t *testing.T) {
 			var asked *server.Server
 			got, err := insist(u.c, func(ctx context.Context, b *server.Server) (api.Crawl, error) {
 				asked = b
-				return b.CancelCrawl(ctx, u.caller(), u.id)
+				return b.Crawls.CancelCrawl(ctx, u.caller(), u.id)
 			})
 			inForce := r.now()
 			u.locked(func() { u.quiet = append(u.quiet, interval{inForce, never}) })

@@ -98,7 +98,9 @@ func TestNoPageIsLostWhileNoWorkerHasMemoryForLongerThanEveryPatience(t *testing
 
 // wantWaiting is the premise that the crawl has needed what was taken away.
 func (r *run) wantWaiting(u *user) {
-	got, err := insist(u.c, func(ctx context.Context, s *server.Server) (api.Crawl, error) { return s.Crawl(ctx, u.caller(), u.id) })
+	got, err := insist(u.c, func(ctx context.Context, s *server.Server) (api.Crawl, error) {
+		return s.Crawls.Crawl(ctx, u.caller(), u.id)
+	})
 	if err != nil || got.State != crawl.Running {
 		r.breach("the crawl has not waited, but is %s since %v, with %+v: %v", got.State, got.FinishedAt, got.Progress, err)
 	}

@@ -25,7 +25,7 @@ func TestATenantPassesItsQuotaByThreeSecondsOfFetchingAtMost(t *testing.T) {
 		check(operator.Sync(r.ctx))
 		must(operator.CreateTenant(r.ctx, u.name, &wire.TenantLimits{MaxBytes: &quota}))
 		u.id = must(insist(r.cluster, func(ctx context.Context, b *server.Server) (api.Crawl, error) {
-			return b.CreateCrawl(ctx, u.caller(), u.spec, "key")
+			return b.Crawls.CreateCrawl(ctx, u.caller(), u.spec, "key")
 		})).ID
 		r.sleep(60 * second)
 

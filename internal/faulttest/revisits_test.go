@@ -16,6 +16,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/coordinator/server"
+	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/sys/long"
@@ -24,7 +25,7 @@ import (
 // A curator crawls one site again and again, each time against an earlier crawl, while a colleague deletes that.
 type curator struct {
 	*run
-	caller server.Caller
+	caller httpapi.Caller
 	site   *site
 	made   []string
 	kept   []string // the crawls that have not been deleted, oldest first
@@ -48,7 +49,7 @@ func (r *run) curateAmidFaults(d *dice) {
 	var work sync.WaitGroup
 	var curators []*curator
 	for i, s := range r.web.sites[:3] {
-		l, own := &curator{run: r, caller: server.Caller{Tenant: fmt.Sprint("library", i)}, site: s}, d.split()
+		l, own := &curator{run: r, caller: httpapi.Caller{Tenant: fmt.Sprint("library", i)}, site: s}, d.split()
 		curators = append(curators, l)
 		work.Go(func() { l.work(own) })
 	}
@@ -99,9 +100,9 @@ func (l *curator) work(d *dice) {
 		l.sleep(d.between(0, 5*ms))
 		made, err := insist(l.cluster, func(ctx context.Context, b *server.Server) (api.Crawl, error) {
 			defer b.Confirm(ctx)
-			return b.CreateCrawl(ctx, l.caller, spec, fmt.Sprint(week))
+			return b.Crawls.CreateCrawl(ctx, l.caller, spec, fmt.Sprint(week))
 		})
-		if colleague.Wait(); err != nil && (!deleted || server.Status(err) != http.StatusUnprocessableEntity) {
+		if colleague.Wait(); err != nil && (!deleted || httpapi.Status(err) != http.StatusUnprocessableEntity) {
 			l.breach("%s is deleted: %v, and a crawl against it was answered with %v", spec.DedupAgainst, deleted, err)
 			return
 		}
@@ -121,14 +122,16 @@ func (l *curator) work(d *dice) {
 func (l *curator) delete(id string) bool {
 	_, err := insist(l.cluster, func(ctx context.Context, b *server.Server) (none struct{}, _ error) {
 		defer b.Confirm(ctx)
-		return none, b.DeleteCrawl(ctx, l.caller, id)
+		return none, b.Crawls.DeleteCrawl(ctx, l.caller, id)
 	})
 	return err == nil || errors.Is(err, ledger.ErrNotFound)
 }
 
 func (l *curator) await(id string) {
 	for deadline := l.now() + finishWithin; l.sleep(second); {
-		got, err := insist(l.cluster, func(ctx context.Context, b *server.Server) (api.Crawl, error) { return b.Crawl(ctx, l.caller, id) })
+		got, err := insist(l.cluster, func(ctx context.Context, b *server.Server) (api.Crawl, error) {
+			return b.Crawls.Crawl(ctx, l.caller, id)
+		})
 		if got.State == crawl.Finished {
 			return
 		}
@@ -144,7 +147,7 @@ func (l *curator) judge() {
 	log, bodies, revisits := l.web.requests(), map[string][]byte{}, 0
 	for _, id := range l.kept {
 		data, err := insist(l.cluster, func(ctx context.Context, b *server.Server) ([]byte, error) {
-			archive, err := b.OpenArchive(ctx, l.caller, id)
+			archive, err := b.Reading.OpenArchive(ctx, l.caller, id)
 			if err != nil {
 				return nil, err
 			}
@@ -194,7 +197,7 @@ func (l *curator) judge() {
 func (l *curator) readDeleted(place index.Place, bodies map[string][]byte) {
 	data := make([]byte, place.Length)
 	_, err := insist(l.cluster, func(ctx context.Context, b *server.Server) (none struct{}, _ error) {
-		sources := func(id string) archive.Source { return b.NeededManifests(l.caller, id) }
+		sources := func(id string) archive.Source { return b.Reading.NeededManifests(l.caller, id) }
 		return none, archive.NewRecords(ctx, l.objects.Store, sources).Read(data, place, 0)
 	})
 	records, unreadable := readRecords(data)

@@ -49,7 +49,7 @@ func (r *run) bars() int { return strings.Count(r.trace.String(), "taking the pa
 // awaitReadmission allows for a cluster that is idle, where a worker probes once a minute.
 func (r *run) awaitReadmission() {
 	r.sleep(70 * second)
-	cluster, _ := insist(r.cluster, func(ctx context.Context, b *server.Server) (api.Cluster, error) { return b.Cluster(ctx) })
+	cluster, _ := insist(r.cluster, func(ctx context.Context, b *server.Server) (api.Cluster, error) { return b.Admin.Cluster(ctx) })
 	if slices.ContainsFunc(cluster.Workers, func(w api.Worker) bool { return w.WebFailing || w.StoreFailing }) {
 		r.breach("a worker is still out of work, although its route is back: %+v", cluster.Workers)
 	}
@@ -100,7 +100,7 @@ func TestBorrowersDoNotMakeACutOffHolderBlameThePages(t *testing.T) {
 	forSeeds(t, seeds(t)/4, oneWideHost, func(r *run, d *dice) {
 		r.sleep(d.between(4*second, 8*second))
 		partitions, _ := insist(r.cluster, func(ctx context.Context, b *server.Server) ([]api.Partition, error) {
-			return b.Partitions(ctx, r.users[0].caller(), r.users[0].id)
+			return b.Crawls.Partitions(ctx, r.users[0].caller(), r.users[0].id)
 		})
 		r.during("the holder reaches no site", func() {
 			defer r.impose(cutWeb(d, only(*partitions[0].Worker)))()

@@ -9,13 +9,14 @@ import (
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/server"
+	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
 )
 
 // The simulated clock starts at midnight, so the first runs are due after a minute.
 
-var librarian = server.Caller{Tenant: "operator", Operator: true}
+var librarian = httpapi.Caller{Tenant: "operator", Operator: true}
 
 func noUsers(r *run) { r.users = nil }
 
@@ -27,7 +28,7 @@ func (r *run) schedule(cron string, n int) api.Schedule {
 	}}
 	made, err := insist(r.cluster, func(ctx context.Context, b *server.Server) (api.Schedule, error) {
 		defer b.Confirm(ctx)
-		return b.CreateSchedule(ctx, librarian, request, fmt.Sprint(n))
+		return b.Crawls.CreateSchedule(ctx, librarian, request, fmt.Sprint(n))
 	})
 	check(err)
 	return made
@@ -37,7 +38,7 @@ func (r *run) schedule(cron string, n int) api.Schedule {
 func (r *run) runsBySchedule() map[string][]api.Crawl {
 	for deadline := r.now() + finishWithin; ; r.sleep(5 * second) {
 		page, err := insist(r.cluster, func(ctx context.Context, b *server.Server) (api.CrawlPage, error) {
-			return b.ListCrawls(ctx, librarian, api.CrawlQuery{Limit: 1000})
+			return b.Crawls.ListCrawls(ctx, librarian, api.CrawlQuery{Limit: 1000})
 		})
 		check(err)
 		if r.now() < deadline && slices.ContainsFunc(page.Crawls, func(c api.Crawl) bool { return !c.State.Ended() }) {
@@ -57,7 +58,7 @@ func (r *run) runsBySchedule() map[string][]api.Crawl {
 // wantLastRunMade notices a second try of a run, which would most likely be skipped because of the first.
 func (r *run) wantLastRunMade(id string) {
 	s, err := insist(r.cluster, func(ctx context.Context, b *server.Server) (api.Schedule, error) {
-		return b.Schedule(ctx, librarian, id)
+		return b.Crawls.Schedule(ctx, librarian, id)
 	})
 	if err != nil || s.LastRun == nil || s.LastRun.Outcome != "made" {
 		r.breach("the last run of %s is %+v: %v", id, s.LastRun, err)

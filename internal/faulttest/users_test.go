@@ -13,6 +13,8 @@ import (
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/server"
+	"github.com/harborlight/fairshare/internal/coordinator/server/crawls"
+	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 )
@@ -87,7 +89,7 @@ func (u *user) drawWish(d *dice) func() {
 	return pick(d, suspend, suspend, suspend, suspend, reweigh, reweigh, u.cancel, u.exclude, func() { u.limit(pages) })
 }
 
-func (u *user) caller() server.Caller { return server.Caller{Tenant: u.name} }
+func (u *user) caller() httpapi.Caller { return httpapi.Caller{Tenant: u.name} }
 
 // try makes one call to any coordinator.
 func try[T any](c *cluster, call func(context.Context, *server.Server) (T, error)) (T, error) {
@@ -118,14 +120,14 @@ func insist[T any](c *cluster, call func(context.Context, *server.Server) (T, er
 
 // isAnswer reports whether the API would send err, or nil, as anything but a 503.
 func isAnswer(err error) bool {
-	return err == nil || server.Status(err) != http.StatusServiceUnavailable
+	return err == nil || httpapi.Status(err) != http.StatusServiceUnavailable
 }
 
 // run returns when the user has done all that they meant to, and the crawl has ended.
 func (u *user) run() {
 	created, err := insist(u.c, func(ctx context.Context, b *server.Server) (api.Crawl, error) {
 		defer b.Confirm(ctx)
-		return b.CreateCrawl(ctx, u.caller(), u.spec, "key")
+		return b.Crawls.CreateCrawl(ctx, u.caller(), u.spec, "key")
 	})
 	u.locked(func() { u.id = created.ID })
 	if err != nil {
@@ -170,7 +172,7 @@ func (u *user) hasEnded() (ended bool) {
 }
 
 func (u *user) status(ctx context.Context, b *server.Server) (api.Crawl, error) {
-	return b.Crawl(ctx, u.caller(), u.id)
+	return b.Crawls.Crawl(ctx, u.caller(), u.id)
 }
 
 func (u *user) poll() {
@@ -208,7 +210,7 @@ func (u *user) poll() {
 func (u *user) pollPartition() {
 	call := u.c.history.tick()
 	partitions, err := try(u.c, func(ctx context.Context, b *server.Server) ([]api.Partition, error) {
-		return b.Partitions(ctx, u.caller(), u.id)
+		return b.Crawls.Partitions(ctx, u.caller(), u.id)
 	})
 	if err == nil {
 		u.c.history.observe(u.id, call, tokenRead{partitions[0].Token})
@@ -220,7 +222,7 @@ func (u *user) download() error {
 	var after crawl.Progress
 	u.locked(func() { after = u.seen })
 	data, err := try(u.c, func(ctx context.Context, b *server.Server) ([]byte, error) {
-		archive, err := b.OpenArchive(ctx, u.caller(), u.id)
+		archive, err := b.Reading.OpenArchive(ctx, u.caller(), u.id)
 		if err != nil {
 			return nil, err
 		}
@@ -242,33 +244,33 @@ func (u *user) download() error {
 }
 
 // change reports whether the crawl was changed. It is not if it has ended.
-func (u *user) change(what string, do func(*server.Server, context.Context, server.Caller, string) (api.Crawl, error)) bool {
+func (u *user) change(what string, do func(*crawls.Service, context.Context, httpapi.Caller, string) (api.Crawl, error)) bool {
 	got, err := insist(u.c, func(ctx context.Context, b *server.Server) (api.Crawl, error) {
 		defer b.Confirm(ctx)
-		return do(b, ctx, u.caller(), u.id)
+		return do(b.Crawls, ctx, u.caller(), u.id)
 	})
 	u.c.log.Info(what, "crawl", u.id, "state", got.State, "error", err)
 	return err == nil
 }
 
 func (u *user) suspend(rest time.Duration) {
-	if u.change("suspend", (*server.Server).SuspendCrawl) {
+	if u.change("suspend", (*crawls.Service).SuspendCrawl) {
 		from := u.c.now()
 		u.c.sleep(rest)
 		u.locked(func() { u.quiet = append(u.quiet, interval{from, u.c.now()}) })
-		u.change("resume", (*server.Server).ResumeCrawl)
+		u.change("resume", (*crawls.Service).ResumeCrawl)
 	}
 }
 
 func (u *user) cancel() {
 	u.locked(func() { u.cancelled = true })
-	if u.change("cancel", (*server.Server).CancelCrawl) {
+	if u.change("cancel", (*crawls.Service).CancelCrawl) {
 		u.locked(func() { u.quiet = append(u.quiet, interval{u.c.now(), never}) })
 	}
 }
 
 func (u *user) patch(edit func(*crawl.Spec)) {
-	u.change("patch", func(b *server.Server, ctx context.Context, caller server.Caller, id string) (api.Crawl, error) {
+	u.change("patch", func(b *crawls.Service, ctx context.Context, caller httpapi.Caller, id string) (api.Crawl, error) {
 		return b.UpdateCrawl(ctx, caller, id, func(s *crawl.Spec) error { edit(s); return nil })
 	})
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/coordinator"
 	"github.com/harborlight/fairshare/internal/coordinator/server"
+	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
 	"github.com/harborlight/fairshare/internal/store"
@@ -46,7 +47,7 @@ func TestMemoryIsFlatThroughWeeksOfCrawling(t *testing.T) {
 			spec := crawl.DefaultSpec()
 			spec.Seeds, spec.Scope.Kind, spec.Scope.MaxDepth = []string{fmt.Sprintf("http://h0.%s.test/%d/0", site, hosts)}, crawl.ScopeAny, new(1000)
 			spec.Politeness.DelayMS, spec.Limits.MaxPages = delay.Milliseconds(), maxPages
-			created, err := api.CreateCrawl(ctx, server.Caller{Tenant: "library"}, spec, "")
+			created, err := api.Crawls.CreateCrawl(ctx, httpapi.Caller{Tenant: "library"}, spec, "")
 			check(err)
 			return created.ID
 		}
@@ -70,7 +71,7 @@ func TestMemoryIsFlatThroughWeeksOfCrawling(t *testing.T) {
 			}
 			var saved, discovered int64
 			for _, id := range long {
-				got, err := api.Crawl(ctx, server.Caller{Tenant: "library"}, id)
+				got, err := api.Crawls.Crawl(ctx, httpapi.Caller{Tenant: "library"}, id)
 				if err != nil || got.State != crawl.Running {
 					t.Fatalf("%s is %s: %v", id, got.State, err)
 				}

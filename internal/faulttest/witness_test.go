@@ -110,7 +110,7 @@ func TestDeletingACrawlMakesRoomInAFullStore(t *testing.T) {
 					f.Err = failure
 				}
 			}})
-			_ = r.process("c0").api.DeleteCrawl(r.ctx, u.caller(), u.id) // the second time it is gone already
+			_ = r.process("c0").api.Crawls.DeleteCrawl(r.ctx, u.caller(), u.id) // the second time it is gone already
 			r.sleep(time.Minute)
 			if hasFiles() == (failure == store.ErrFull) {
 				r.breach("uploads fail with %q, and the deleted crawl has files: %v", failure, hasFiles())
@@ -128,7 +128,7 @@ func TestDeletingMakesRoomForAnEpochsFirstSnapshot(t *testing.T) {
 		u := newUser(r.cluster, d, 0)
 		u.site.latency = max(u.site.latency, second)
 		created, err := insist(r.cluster, func(ctx context.Context, b *server.Server) (api.Crawl, error) {
-			return b.CreateCrawl(ctx, u.caller(), u.spec, "key")
+			return b.Crawls.CreateCrawl(ctx, u.caller(), u.spec, "key")
 		})
 		if u.id = created.ID; err != nil {
 			r.breach("the crawl is refused: %v", err)
@@ -150,8 +150,8 @@ func TestDeletingMakesRoomForAnEpochsFirstSnapshot(t *testing.T) {
 		if got, err := u.status(r.ctx, r.process("c0").api); err == nil {
 			r.breach("a crawl is shown without a snapshot: %v", got)
 		}
-		_, _ = r.process("c0").api.CancelCrawl(r.ctx, u.caller(), u.id) // It takes effect, but its counts cannot be shown.
-		err = r.process("c0").api.DeleteCrawl(r.ctx, u.caller(), u.id)
+		_, _ = r.process("c0").api.Crawls.CancelCrawl(r.ctx, u.caller(), u.id) // It takes effect, but its counts cannot be shown.
+		err = r.process("c0").api.Crawls.DeleteCrawl(r.ctx, u.caller(), u.id)
 		if r.sleep(time.Minute); hasFiles() {
 			r.breach("the crawl still has files, and deleting it gave %v", err)
 		}
@@ -391,10 +391,10 @@ func TestAReadShowsNoChangeThatTheStoreIsAboutToWitness(t *testing.T) {
 				}
 			}})()
 			for name, read := range map[string]func(){
-				"a status": func() { _, _ = server.Crawl(r.ctx, u.caller(), u.crawlID()) },
-				"a list":   func() { _, _ = server.ListCrawls(r.ctx, u.caller(), api.CrawlQuery{Limit: 10}) },
+				"a status": func() { _, _ = server.Crawls.Crawl(r.ctx, u.caller(), u.crawlID()) },
+				"a list":   func() { _, _ = server.Crawls.ListCrawls(r.ctx, u.caller(), api.CrawlQuery{Limit: 10}) },
 			} {
-				_, err := server.UpdateCrawl(r.ctx, u.caller(), u.crawlID(), func(*crawl.Spec) error { return nil })
+				_, err := server.Crawls.UpdateCrawl(r.ctx, u.caller(), u.crawlID(), func(*crawl.Spec) error { return nil })
 				check(err)
 				began := r.now()
 				if read(); r.now()-began < 50*ms {

@@ -111,6 +111,19 @@ func TestPartsOfTheWorkerDoNotImportEachOther(t *testing.T) {
 	}
 }
 
+// Package server joins the API's subjects. A subject that needs another declares an interface in its Config.
+func TestSubjectsOfTheAPIDoNotImportEachOther(t *testing.T) {
+	const server = "internal/coordinator/server"
+	shared := []string{module + server + "/httpapi", module + server + "/owned"}
+	for pkg, imported := range imports(t) {
+		for _, other := range imported {
+			if strings.HasPrefix(pkg, server+"/") && strings.HasPrefix(other, module+server) && !slices.Contains(shared, other) {
+				t.Errorf("%s imports %s", pkg, other)
+			}
+		}
+	}
+}
+
 func TestEachOutsideSystemHasOneImporter(t *testing.T) {
 	for pkg, imported := range imports(t) {
 		for _, other := range imported {

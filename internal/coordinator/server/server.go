@@ -1,54 +1,39 @@
-// Package server serves the public HTTP API: routes, validation, tokens, and the
-// limits that keep one tenant's calls from delaying another's.
+// Package server puts the public HTTP API together from the packages in its folder.
 //
-// It keeps nothing that must last. A request passes four steps: its token names a
-// Caller (auth.go), whose role must allow it (access.go); it waits among that tenant's calls (limiter.go); its input is
-// checked in full (validate.go); and only then does its handler call the ledger.
-// Whatever goes wrong on the way leaves as an RFC 9457 problem document (problem.go).
+// Package httpapi has what all calls share, and package owned finds what belongs to a caller. Each other package
+// serves one subject, and imports no other subject: it declares an interface for what it needs of one.
 //
-// No call needs the leader. The operations on crawls are exported, so that simulated
-// clusters can call them without HTTP.
+// To add a subject, give its package a Config, a Service and an AddRoutes like those of package admin.
+// Then make the Service in New, and call its AddRoutes in Handler.
+//
+// The API keeps nothing that must last, and no call needs the leader.
 package server
 
 import (
-	"hash/maphash"
-	"html/template"
+	"context"
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
-	"runtime"
-	"strings"
-	"time"
 
-	"github.com/danielgtaylor/huma/v2"
-	"github.com/danielgtaylor/huma/v2/adapters/humago"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/harborlight/fairshare/internal/archive/cdx"
 	"github.com/harborlight/fairshare/internal/archive/export"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/coordinator/dashboard"
 	"github.com/harborlight/fairshare/internal/coordinator/monitor"
 	"github.com/harborlight/fairshare/internal/coordinator/public"
+	"github.com/harborlight/fairshare/internal/coordinator/server/admin"
+	"github.com/harborlight/fairshare/internal/coordinator/server/collections"
+	"github.com/harborlight/fairshare/internal/coordinator/server/crawls"
+	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
+	"github.com/harborlight/fairshare/internal/coordinator/server/owned"
+	"github.com/harborlight/fairshare/internal/coordinator/server/reading"
 	"github.com/harborlight/fairshare/internal/ledger"
-	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
-)
-
-const (
-	maxBodyBytes = 1 << 20
-
-	// callTimeout turns a ledger or a store that hangs into a 503, which tells the
-	// client to try another coordinator.
-	callTimeout = 10 * time.Second
-
-	// clientTimeout is how long a client may take to send a body, and to read a
-	// reply. Downloads have a bound of their own.
-	clientTimeout = time.Minute
 )
 
 // Config is what a Server works with.
@@ -73,109 +58,69 @@ type Config struct {
 	ReplayURL     string // of ReplayWeb.page; empty if the operator wants none
 }
 
-// A Server is safe for concurrent use.
+// A Server is the whole API of one coordinator. Its subjects share one set of limiters, so a tenant
+// has the same bounds whichever of them it calls. A Server is safe for concurrent use.
 type Server struct {
-	cfg      Config
-	limiters limiters
+	// Simulated clusters and the coordinator's other parts call these without HTTP.
+	Crawls      *crawls.Service
+	Reading     *reading.Service
+	Collections *collections.Service
+	Admin       *admin.Service
 
-	spareBodies, decoding chan struct{} // see bodies.go
-	seed                  maphash.Seed  // see strangers.go
-
-	// Handler sets these.
-	mux         *http.ServeMux
-	routes      huma.API
-	problemPage *template.Template
-	calls       *prometheus.CounterVec
-	seconds     *prometheus.HistogramVec
+	router httpapi.Config
 }
 
 // New returns a Server. It is cheap until Handler is called.
 func New(cfg Config) *Server {
-	s := &Server{cfg: cfg, seed: maphash.MakeSeed(), spareBodies: make(chan struct{}, spareBodies), decoding: make(chan struct{}, maxDecoding)}
-	s.limiters.cores = runtime.GOMAXPROCS(0) / 2 // The rest is for the ledger and the workers.
-	s.cfg.Catalog.Store = pacedStore{cfg.Catalog.Store, &s.limiters}
+	limiters := httpapi.NewLimiters()
+	cfg.Catalog.Store = limiters.Pace(cfg.Catalog.Store)
+	finder := owned.Finder{Ledger: cfg.Ledger, Catalog: cfg.Catalog}
+	links := httpapi.Links{Ledger: cfg.Ledger, Secret: cfg.Secret}
+	problems := httpapi.Problems{Log: cfg.Log, Owned: finder}
+	adminRules := httpapi.AdminRules{Ledger: cfg.Ledger}
+
+	s := new(Server)
+	s.Admin = admin.New(admin.Config{
+		Ledger: cfg.Ledger, Network: cfg.Network, Dialer: cfg.Dialer, Observer: cfg.Observer, Names: cfg.Names,
+		Public: cfg.Public, ReplayURL: cfg.ReplayURL, Problems: problems,
+	})
+	s.Reading = reading.New(reading.Config{
+		Ledger: cfg.Ledger, Catalog: cfg.Catalog, Store: cfg.Store, Exports: cfg.Exports, Log: cfg.Log,
+		Owned: finder, Links: links, Limiters: limiters, Problems: problems,
+	})
+	s.Crawls = crawls.New(crawls.Config{
+		Ledger: cfg.Ledger, Catalog: cfg.Catalog, Store: cfg.Store, Network: cfg.Network,
+		Observer: cfg.Observer, Exports: cfg.Exports, Poller: cfg.Poller, Log: cfg.Log,
+		Owned: finder, AdminRules: adminRules, Limiters: limiters, Archives: s.Reading, Accounts: s.Admin,
+	})
+	s.Collections = collections.New(collections.Config{
+		Ledger: cfg.Ledger, Catalog: cfg.Catalog, Store: cfg.Store,
+		Public: cfg.Public, Secret: cfg.Secret, OperatorToken: cfg.OperatorToken,
+		Owned: finder, AdminRules: adminRules, Limiters: limiters, Crawls: s.Crawls, Archives: s.Reading, Accounts: s.Admin,
+	})
+	s.router = httpapi.Config{
+		Ledger: cfg.Ledger, CheckContact: cfg.CheckContact, Secret: cfg.Secret, OperatorToken: cfg.OperatorToken,
+		Links: links, Limiters: limiters, Problems: problems, Crawls: s.Crawls,
+	}
 	return s
 }
 
 // Handler returns everything that a coordinator serves at its API port. It may be called once.
-// It adds figures of its own to metrics, and serves all of them at /metrics.
-//
-// The http.Server that runs it should set neither ReadTimeout nor WriteTimeout, which
-// would cut long downloads short: the handler sets deadlines of its own.
+// It adds figures of its own to metrics, and serves all of them at /metrics. Run it with httpapi.Serve.
 func (s *Server) Handler(metrics *prometheus.Registry) http.Handler {
 	mux := http.NewServeMux()
-	s.mux, s.routes, s.problemPage = mux, humago.New(mux, humaConfig()), problemPage()
-	s.calls = prometheus.NewCounterVec(prometheus.CounterOpts{
-		Name: "fairshare_api_calls_total",
-		Help: "API calls answered, by operation and status.",
-	}, []string{"operation", "status"})
-	s.seconds = prometheus.NewHistogramVec(prometheus.HistogramOpts{
-		Name: "fairshare_api_call_seconds",
-		Help: "The time to answer an API call, waiting included.",
-	}, []string{"operation"})
-	metrics.MustRegister(s.calls, s.seconds)
-
-	s.addCrawlRoutes()
-	s.addVerifyRoute()
-	s.addSeedRoutes()
-	s.addScheduleRoutes()
-	s.addCollectionRoutes()
-	s.addImportRoutes()
-	s.addWebhookRoutes()
-	s.addBlockRoutes()
-	s.addDownloadRoutes()
-	s.addOutputRoutes()
-	s.addReplayRoutes()
-	s.addWASAPIRoutes()
-	s.addWatchRoutes()
-	s.addTokenRoutes()
-	s.addTenantRoutes()
-	s.addHostRoutes()
-	s.addClusterRoutes()
-	mux.Handle("GET /metrics", s.operatorOnly(promhttp.HandlerFor(metrics, promhttp.HandlerOpts{})))
-	mux.Handle("GET /debug/pprof/", s.operatorOnly(http.HandlerFunc(pprof.Index)))
-	mux.Handle("GET /debug/pprof/profile", s.operatorOnly(http.HandlerFunc(pprof.Profile)))
-	mux.Handle("GET /debug/pprof/trace", s.operatorOnly(http.HandlerFunc(pprof.Trace)))
-	mux.Handle("GET /debug/workers/{name}/pprof/{profile}", s.operatorOnly(http.HandlerFunc(s.profileWorker)))
+	r := httpapi.NewRouter(s.router, mux, metrics)
+	s.Crawls.AddRoutes(r)
+	s.Reading.AddRoutes(r)
+	s.Collections.AddRoutes(r)
+	s.Admin.AddRoutes(r)
+	r.HandleForOperator("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
+	r.HandleForOperator("GET /debug/pprof/", http.HandlerFunc(pprof.Index))
+	r.HandleForOperator("GET /debug/pprof/profile", http.HandlerFunc(pprof.Profile))
+	r.HandleForOperator("GET /debug/pprof/trace", http.HandlerFunc(pprof.Trace))
 	dashboard.Register(mux)
-	return http.HandlerFunc(s.serveHTTP)
+	return r
 }
 
-// serveHTTP does what all requests have in common, and then routes them.
-func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
-	w.Header().Set("X-Content-Type-Options", "nosniff")
-	w.Header().Set("Cache-Control", "no-store")
-	if isPerson(r) {
-		w = &pageWriter{ResponseWriter: w, page: s.problemPage}
-	}
-	// Bodies are JSON whatever they claim, so that a bare `curl -d` works. No
-	// cookie carries authority here, so a form on another site gains nothing.
-	r.Header.Set("Content-Type", "application/json")
-	r.Header.Del("Accept")    // So are answers, and their bytes are counted by that type.
-	if r.ContentLength != 0 { // net/http reads even the body of a call that is refused
-		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout(r))) // not every writer has deadlines
-	}
-	if r.Method == http.MethodGet { // the ledger serves these more cheaply, by letting them share a barrier
-		r = r.WithContext(kv.Polling(r.Context()))
-	}
-	if strings.HasSuffix(r.URL.Path, "/cdx") {
-		r.URL.RawQuery = cdx.WithRequest(r.URL.RawQuery)
-	}
-	s.mux.ServeHTTP(&replyWriter{ResponseWriter: w, request: r, server: s}, r)
-}
-
-func humaConfig() huma.Config {
-	cfg := huma.DefaultConfig("fairshare", "1")
-	cfg.Info.Description = "A web crawler that many institutions share fairly. Errors are RFC 9457 problem documents."
-	cfg.Components.SecuritySchemes = map[string]*huma.SecurityScheme{
-		"token":    {Type: "http", Scheme: "bearer"},
-		"password": {Type: "http", Scheme: "basic", Description: "The token as the password, with any name. For WASAPI only."},
-	}
-	// The stock documentation page loads scripts from elsewhere, and the stock
-	// hook adds a "$schema" member to every reply.
-	cfg.DocsPath, cfg.SchemasPath, cfg.CreateHooks = "", "", nil
-	cfg.Transformers = []huma.Transformer{nameFieldsInDetail}
-	format := huma.Format{Marshal: huma.DefaultJSONFormat.Marshal, Unmarshal: unmarshalAsValidated}
-	cfg.Formats = map[string]huma.Format{"application/json": format, "json": format}
-	return cfg
-}
+// Confirm must follow each change that is made without HTTP, before the change is relied on. It returns nil once the store has the change.
+func (s *Server) Confirm(ctx context.Context) error { return s.router.Ledger.Confirm(ctx) }

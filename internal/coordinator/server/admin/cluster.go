@@ -1,0 +1,60 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/coordinator/public"
+	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
+	"github.com/harborlight/fairshare/internal/wire/timing"
+)
+
+func (s *Service) addClusterRoutes(r *httpapi.Router) {
+	httpapi.Add(r, httpapi.Route{ID: "health", Method: http.MethodGet, Path: httpapi.HealthPath, Access: httpapi.Anyone,
+		Summary: "Answer 200 once this coordinator can serve"}, s.health)
+	httpapi.Add(r, httpapi.Route{ID: "who-am-i", Method: http.MethodGet, Path: "/v1/me", Access: httpapi.Reader, Vital: true,
+		Summary: "Show whose token this is, its limits, and its use of them"}, s.whoAmI)
+	httpapi.Add(r, httpapi.Route{ID: "get-cluster", Method: http.MethodGet, Path: "/v1/cluster", Access: httpapi.Operator, Vital: true,
+		Summary: "Show the cluster's capacity and its live workers and renderers"}, s.cluster)
+}
+
+func (s *Service) health(ctx context.Context, _ httpapi.Caller, _ *struct{}) (*httpapi.Reply[api.Health], error) {
+	if s.cfg.Ledger.CheckHealth(ctx) != nil {
+		// This is routine while starting, and anyone may ask, so it is neither logged nor explained.
+		return nil, httpapi.ErrUnavailable
+	}
+	return httpapi.ReplyWith(api.Health{Status: "ok"}, nil)
+}
+
+func (s *Service) whoAmI(ctx context.Context, caller httpapi.Caller, _ *struct{}) (*httpapi.Reply[api.Identity], error) {
+	me := api.Identity{Tenant: caller.Tenant, Operator: caller.Operator, Name: caller.Name, Role: caller.Role, Limits: unbounded(), ReplayURL: s.cfg.ReplayURL}
+	if s.cfg.Public != (public.Origin{}) {
+		me.PublicURL = s.cfg.Public.String()
+	}
+	if caller.Tenant == api.OperatorTenant {
+		return httpapi.ReplyWith(me, nil)
+	}
+	tenant, err := s.cfg.Ledger.Tenant(ctx, caller.Tenant)
+	me.Limits, me.Use = publicLimits(tenant.Record.GetLimits()), new(s.useOf(tenant))
+	return httpapi.ReplyWith(me, err)
+}
+
+func (s *Service) cluster(ctx context.Context, _ httpapi.Caller, _ *struct{}) (*httpapi.Reply[api.Cluster], error) {
+	return httpapi.ReplyWith(s.Cluster(ctx))
+}
+
+// Cluster describes the live workers.
+func (s *Service) Cluster(ctx context.Context) (api.Cluster, error) {
+	c, err := s.cfg.Ledger.Cluster(ctx)
+	leader, _ := s.cfg.Ledger.Leader()
+	cluster := api.Cluster{
+		MaxRunning: c.MaxRunning, Running: c.Running, Queued: c.Queued, Leader: s.cfg.Names[leader],
+		LeaseTTLMS: timing.LeaseTTL.Milliseconds(), Workers: make([]api.Worker, len(c.Workers)), Renderers: s.cfg.Observer.Renderers(),
+	}
+	for i, w := range c.Workers {
+		cluster.Slots += int(w.Lease.Slots)
+		cluster.Workers[i] = s.cfg.Observer.Worker(w)
+	}
+	return cluster, err
+}

@@ -1,0 +1,157 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
+	"github.com/harborlight/fairshare/internal/coordinator/server/owned"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+func (s *Service) addTenantRoutes(r *httpapi.Router) {
+	httpapi.Add(r, httpapi.Route{ID: "create-tenant", Method: http.MethodPost, Path: "/v1/tenants", Access: httpapi.Operator, NotesKey: true, Status: http.StatusCreated,
+		Summary: "Add a tenant. Its token is shown only now"}, s.createTenant)
+	httpapi.Add(r, httpapi.Route{ID: "list-tenants", Method: http.MethodGet, Path: "/v1/tenants", Access: httpapi.Operator,
+		Summary: "List tenants"}, s.listTenants)
+	httpapi.Add(r, httpapi.Route{ID: "get-tenant", Method: http.MethodGet, Path: "/v1/tenants/{name}", Access: httpapi.Operator,
+		Summary: "Get a tenant"}, s.getTenant)
+	httpapi.Add(r, httpapi.Route{ID: "update-tenant", Method: http.MethodPatch, Path: "/v1/tenants/{name}", Access: httpapi.Operator,
+		Summary: "Change a tenant's limits"}, s.updateTenant)
+	httpapi.Add(r, httpapi.Route{ID: "rotate-token", Method: http.MethodPost, Path: "/v1/tenants/{name}/token", Access: httpapi.Operator,
+		Summary: "Replace a tenant's token, and end its named ones"}, s.rotateToken)
+	httpapi.Add(r, httpapi.Route{ID: "revoke-token", Method: http.MethodDelete, Path: "/v1/tenants/{name}/token", Access: httpapi.Operator,
+		Summary: "Leave a tenant without any token. Its crawls carry on, but its schedules and webhooks stop until it has one"}, s.revokeToken)
+}
+
+// TenantPath names a tenant.
+type TenantPath struct {
+	Name string `path:"name"`
+}
+
+func unbounded() api.TenantLimits {
+	return api.TenantLimits{MayIgnoreRobots: true, MaySendChanges: true}
+}
+
+// defaultLimits keep a new tenant from crowding others out, and bind no ordinary use.
+func defaultLimits() api.TenantLimits {
+	return api.TenantLimits{MaxRunning: new(ledger.SafeRunning), MaxQueued: new(1000), TotalWeight: new(10), MayIgnoreRobots: true}
+}
+
+type createTenantInput struct {
+	Body api.TenantRequest
+}
+
+func (s *Service) createTenant(ctx context.Context, caller httpapi.Caller, in *createTenantInput) (*httpapi.Reply[api.Credentials], error) {
+	if in.Body.Name == api.OperatorTenant {
+		return nil, fmt.Errorf("%w: the name %q is reserved", ledger.ErrConflict, api.OperatorTenant)
+	}
+	limits := defaultLimits()
+	in.Body.ApplyTo(&limits)
+	content, _ := json.Marshal([]any{"tenant", in.Body}) // it came as JSON
+	token, err := s.cfg.Ledger.CreateTenantOnce(ctx, in.Body.Name, storedLimits(limits), caller.Asking(string(content)).Key)
+	return httpapi.ReplyWith(api.Credentials{Name: in.Body.Name, Token: token}, err)
+}
+
+func (s *Service) listTenants(ctx context.Context, _ httpapi.Caller, _ *struct{}) (*httpapi.Reply[api.TenantList], error) {
+	all, err := s.cfg.Ledger.Tenants(ctx)
+	list := api.TenantList{Tenants: make([]api.Tenant, len(all))}
+	for i, tenant := range all {
+		list.Tenants[i] = s.describeTenant(tenant)
+	}
+	return httpapi.ReplyWith(list, err)
+}
+
+func (s *Service) getTenant(ctx context.Context, _ httpapi.Caller, in *TenantPath) (*httpapi.Reply[api.Tenant], error) {
+	tenant, err := s.cfg.Ledger.Tenant(ctx, in.Name)
+	if err != nil {
+		return nil, err
+	}
+	return httpapi.ReplyWith(s.describeTenant(tenant), nil)
+}
+
+type updateTenantInput struct {
+	TenantPath
+	Body api.TenantPatch
+}
+
+func (s *Service) updateTenant(ctx context.Context, caller httpapi.Caller, in *updateTenantInput) (*httpapi.Reply[api.Tenant], error) {
+	err := s.cfg.Ledger.SetLimits(ctx, in.Name, func(stored *wire.TenantLimits) *wire.TenantLimits {
+		limits := publicLimits(stored)
+		in.Body.ApplyTo(&limits)
+		return storedLimits(limits)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return s.getTenant(ctx, caller, &in.TenantPath)
+}
+
+func (s *Service) rotateToken(ctx context.Context, _ httpapi.Caller, in *TenantPath) (*httpapi.Reply[api.Credentials], error) {
+	token, err := s.cfg.Ledger.RotateToken(ctx, in.Name)
+	return httpapi.ReplyWith(api.Credentials{Name: in.Name, Token: token}, err)
+}
+
+func (s *Service) revokeToken(ctx context.Context, _ httpapi.Caller, in *TenantPath) (*struct{}, error) {
+	return nil, s.cfg.Ledger.RevokeToken(ctx, in.Name)
+}
+
+// Account returns a tenant. The operator has no record, and gets one without bounds.
+func (s *Service) Account(ctx context.Context, tenant string) (ledger.Tenant, error) {
+	if tenant == api.OperatorTenant {
+		return ledger.Tenant{Name: tenant, Record: &wire.TenantRecord{Limits: storedLimits(unbounded())}}, nil
+	}
+	return s.cfg.Ledger.Tenant(ctx, tenant)
+}
+
+func (s *Service) describeTenant(t ledger.Tenant) api.Tenant {
+	return api.Tenant{
+		Name: t.Name, TenantLimits: publicLimits(t.Record.Limits), Revoked: len(t.Record.TokenSha256) == 0,
+		TenantUse: s.useOf(t), CreatedAt: httpapi.TimeOf(t.Record.Created),
+	}
+}
+
+func (s *Service) useOf(t ledger.Tenant) api.TenantUse {
+	return api.TenantUse{Running: t.Running, Queued: t.Queued, Bytes: t.Bytes, Held: s.heldOf(t.Name)}
+}
+
+func publicLimits(l *wire.TenantLimits) api.TenantLimits {
+	if l == nil {
+		return api.TenantLimits{}
+	}
+	return api.TenantLimits{
+		MaxRunning: convert[int](l.MaxRunning), MaxQueued: convert[int](l.MaxQueued), MaxWeight: convert[int](l.MaxWeight),
+		TotalWeight: convert[int](l.TotalWeight), MaxBytes: convert[int64](l.MaxBytes),
+		MinDelayMS: convert[int64](l.MinDelayMs), MaxConnections: convert[int](l.MaxConnections), MayIgnoreRobots: l.MayIgnoreRobots, MaySendChanges: l.MaySendChanges,
+	}
+}
+
+func storedLimits(l api.TenantLimits) *wire.TenantLimits {
+	return &wire.TenantLimits{
+		MaxRunning: convert[int64](l.MaxRunning), MaxQueued: convert[int64](l.MaxQueued), MaxWeight: convert[int64](l.MaxWeight),
+		TotalWeight: convert[int64](l.TotalWeight), MaxBytes: convert[int64](l.MaxBytes),
+		MinDelayMs: convert[int64](l.MinDelayMS), MaxConnections: convert[int64](l.MaxConnections), MayIgnoreRobots: l.MayIgnoreRobots, MaySendChanges: l.MaySendChanges,
+	}
+}
+
+// convert copies an optional number.
+func convert[To, From int | int64](n *From) *To {
+	if n == nil {
+		return nil
+	}
+	return new(To(*n))
+}
+
+// maxHeldShown is as in api.TenantUse.
+const maxHeldShown = 100
+
+func (s *Service) heldOf(tenant string) (held []api.HeldCrawl) {
+	for _, h := range s.cfg.Ledger.Holds(tenant, maxHeldShown) {
+		held = append(held, api.HeldCrawl{Crawl: h.Crawl, Bytes: h.Bytes, Reason: string(h.Reason), Advice: owned.HoldAdvice(h.Reason)})
+	}
+	return held
+}

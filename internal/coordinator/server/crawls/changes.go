@@ -1,0 +1,185 @@
+package crawls
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
+	"github.com/harborlight/fairshare/internal/wire/timing"
+)
+
+// This file changes crawls. The answer to a change is held back until the crawl's requests
+// follow it. The ledger's word is not enough for that: a holder that is overloaded or cut
+// off may not hear of the change in time.
+
+// recentCancel is far longer than a cancel takes to land and be obeyed, even by two clocks.
+const recentCancel = time.Minute
+
+// cancelPoll is how often a cancel looks whether the holder has let go.
+const cancelPoll = 20 * time.Millisecond
+
+func onChange(verb string, call httpapi.CrawlCall) func(context.Context, httpapi.Caller, *httpapi.CrawlPath) (*httpapi.Reply[api.Crawl], error) {
+	return func(ctx context.Context, caller httpapi.Caller, in *httpapi.CrawlPath) (*httpapi.Reply[api.Crawl], error) {
+		return httpapi.ReplyWith(call(ctx, caller.Asking(verb), in.ID))
+	}
+}
+
+type updateCrawlInput struct {
+	httpapi.CrawlPath
+	Body api.CrawlPatch
+}
+
+func (s *Service) updateCrawl(ctx context.Context, caller httpapi.Caller, in *updateCrawlInput) (*httpapi.Reply[api.Crawl], error) {
+	err := s.cfg.Limiters.RunCheck(ctx, caller, func() error { return checkPatch(in.Body) })
+	if err != nil {
+		return nil, err
+	}
+	content, err := json.Marshal(in.Body)
+	if err != nil {
+		return nil, err
+	}
+	return httpapi.ReplyWith(s.PatchCrawl(ctx, caller.Asking(string(content)), in.ID, in.Body))
+}
+
+// UpdateCrawl applies edit to a crawl's spec, atomically. It may call edit more than once.
+func (s *Service) UpdateCrawl(ctx context.Context, caller httpapi.Caller, id string, edit func(*crawl.Spec) error) (api.Crawl, error) {
+	return s.change(ctx, caller, id, s.awaitingHolder(func(ctx context.Context, id, key string) (ledger.Crawl, error) {
+		return s.cfg.Ledger.Edit(ctx, id, key, edit)
+	}))
+}
+
+// SuspendCrawl stops a crawl's fetching until it is resumed.
+func (s *Service) SuspendCrawl(ctx context.Context, caller httpapi.Caller, id string) (api.Crawl, error) {
+	return s.changeState(ctx, caller, id, s.awaitingHolder(s.cfg.Ledger.Suspend), crawl.Finished)
+}
+
+// ResumeCrawl carries on with a suspended or paused crawl.
+func (s *Service) ResumeCrawl(ctx context.Context, caller httpapi.Caller, id string) (api.Crawl, error) {
+	if err := s.cfg.AdminRules.CheckFeeding(ctx, caller, id); err != nil {
+		return api.Crawl{}, err
+	}
+	return s.changeState(ctx, caller, id, s.cfg.Ledger.Resume, crawl.Finished)
+}
+
+// CancelCrawl ends a crawl, and keeps what it has saved.
+func (s *Service) CancelCrawl(ctx context.Context, caller httpapi.Caller, id string) (api.Crawl, error) {
+	if err := s.cfg.AdminRules.CheckFeeding(ctx, caller, id); err != nil { // Its collection shows it once it has ended.
+		return api.Crawl{}, err
+	}
+	return s.changeState(ctx, caller, id, s.cancel, crawl.Finished, crawl.Cancelled)
+}
+
+// cancel gives the holder of a large crawl some time to count its links, so that the answer has the final counts.
+func (s *Service) cancel(ctx context.Context, id, key string) (ledger.Crawl, error) {
+	begin := func(ctx context.Context, id, _ string) (ledger.Crawl, error) {
+		if !s.canCommit(id) {
+			return s.cfg.Ledger.Cancel(ctx, id)
+		}
+		return s.cfg.Ledger.BeginCancel(ctx, id)
+	}
+	counting, stop := context.WithTimeout(ctx, timing.CountLinksFor)
+	defer stop()
+	c, err := s.awaitingHolder(begin)(ctx, id, key)
+	if err != nil || crawl.State(c.Record.State).Ended() {
+		return c, err
+	}
+	for address, _ := s.cfg.Ledger.Holder(id); address != "" && wait.Sleep(counting, cancelPoll); {
+		address, _ = s.cfg.Ledger.Holder(id)
+	}
+	return s.cfg.Ledger.Cancel(ctx, id) // The requests have stopped already.
+}
+
+// canCommit reports whether a crawl's holder reaches the store, as far as is known. No answer waits long for one that does not.
+func (s *Service) canCommit(id string) bool {
+	c, known := s.cfg.Ledger.CachedCrawl(id)
+	return !s.cfg.Ledger.StoreIsFull() && (!known || !s.cfg.Observer.StoreFailsFor(c))
+}
+
+// A write changes one crawl in the ledger, unless a change with the same idempotency key has been made.
+type write = func(ctx context.Context, id, key string) (ledger.Crawl, error)
+
+// unended is like owned, but fails for a crawl that has ended. The ledger cannot be left to refuse
+// an ended one, since it may no longer have it.
+func (s *Service) unended(ctx context.Context, caller httpapi.Caller, id string) (ledger.Crawl, error) {
+	c, err := s.cfg.Owned.Crawl(ctx, caller, id)
+	if err == nil && crawl.State(c.Record.State).Ended() {
+		err = fmt.Errorf("%w: the crawl is %s", ledger.ErrConflict, c.Record.State)
+	}
+	return c, err
+}
+
+func (s *Service) change(ctx context.Context, caller httpapi.Caller, id string, do write) (api.Crawl, error) {
+	if _, err := s.unended(ledger.Unshown(ctx), caller, id); err != nil {
+		return api.Crawl{}, err
+	}
+	c, err := do(ctx, id, caller.Key)
+	if errors.Is(err, ledger.ErrNoCrawl) { // It has ended meanwhile, and has left the ledger.
+		if _, ended := s.unended(ctx, caller, id); ended != nil {
+			err = ended
+		}
+	}
+	s.cfg.Limiters.ChargeRewrite(caller, httpapi.Writes, c.Record)
+	return s.Answer(c, err)
+}
+
+// changeState is like change, but answers with the crawl as it is if that has ended in one of the
+// accepted states. A user cannot help racing with a crawl's finish, so that is no mistake.
+func (s *Service) changeState(ctx context.Context, caller httpapi.Caller, id string, do write, accepted ...crawl.State) (api.Crawl, error) {
+	c, conflict := s.change(ctx, caller, id, do)
+	if !errors.Is(conflict, ledger.ErrConflict) {
+		return c, conflict
+	}
+	c, err := s.Crawl(ctx, caller, id)
+	if err == nil && !slices.Contains(accepted, c.State) {
+		return api.Crawl{}, conflict
+	}
+	s.cfg.Ledger.RestOnCrawl(ctx, id)
+	awaitStop(ctx, c)
+	return c, err
+}
+
+// awaitingHolder returns a write that also waits until the crawl's requests follow it.
+func (s *Service) awaitingHolder(do write) write {
+	return func(ctx context.Context, id, key string) (ledger.Crawl, error) {
+		address, token := s.cfg.Ledger.Holder(id)
+		c, err := do(ctx, id, key)
+		if err != nil || failpoint.On("unawaited-change") {
+			return c, err
+		}
+		if crawl.State(c.Record.State) == crawl.Cancelled {
+			token++ // cancelling raises it, to fence the holder
+		}
+		ctx, cancel := context.WithTimeout(ctx, timing.AwaitHolderFor)
+		defer cancel()
+		// Under another token, the holder that we know is not the one that matters.
+		if c.Head.Token != token || address != "" && !s.holderConfirms(ctx, address, c) {
+			<-ctx.Done() // even a dead holder may have borrowers
+		}
+		return c, nil
+	}
+}
+
+// holderConfirms reports whether the worker at address says in time that it follows c.
+func (s *Service) holderConfirms(ctx context.Context, address string, c ledger.Crawl) bool {
+	request := &rpc.AwaitOrdersRequest{Crawl: c.ID, Version: c.Version}
+	_, err := rpc.NewLenderClient(s.cfg.Network.Conn(address)).AwaitOrders(ctx, request)
+	return err == nil
+}
+
+// awaitStop holds back the answer to a repeated cancel. It may be the first answer that
+// the user gets, and the ledger no longer says which worker to ask.
+func awaitStop(ctx context.Context, c api.Crawl) {
+	if c.State == crawl.Cancelled && c.StartedAt != nil && time.Since(*c.FinishedAt) < recentCancel && !failpoint.On("unawaited-stop") {
+		wait.Sleep(ctx, timing.AwaitHolderFor)
+	}
+}

@@ -1,0 +1,177 @@
+package crawls
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
+	"github.com/harborlight/fairshare/internal/coordinator/server/owned"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/web/signin"
+)
+
+func (s *Service) addCrawlRoutes(r *httpapi.Router) {
+	httpapi.Add(r, httpapi.Route{ID: "create-crawl", Method: http.MethodPost, Path: "/v1/crawls", Access: httpapi.Curator, NotesKey: true, Status: http.StatusCreated,
+		Summary: "Submit a crawl. It is durable when this returns",
+		Details: "If the tenant's min_delay_ms is above a default delay, that is the default."}, s.createCrawl)
+	httpapi.Add(r, httpapi.Route{ID: "list-crawls", Method: http.MethodGet, Path: "/v1/crawls", Access: httpapi.Reader,
+		Summary: "List crawls, newest first"}, s.listCrawls)
+	httpapi.Add(r, httpapi.Route{ID: "get-crawl", Method: http.MethodGet, Path: "/v1/crawls/{id}", Access: httpapi.Reader,
+		Summary: "Get a crawl and its progress"}, httpapi.OnCrawl(s.Crawl))
+	httpapi.Add(r, httpapi.Route{ID: "update-crawl", Method: http.MethodPatch, Path: "/v1/crawls/{id}", Access: httpapi.Curator, NotesKey: true,
+		Summary: "Change a crawl, also while it runs"}, s.updateCrawl)
+	httpapi.Add(r, httpapi.Route{ID: "delete-crawl", Method: http.MethodDelete, Path: "/v1/crawls/{id}", Access: httpapi.Admin,
+		Summary: "Delete a crawl that has ended, and its archive",
+		Details: "Its pages stay in the store, out of sight, for as long as its retries or the revisits of later crawls need them."}, s.deleteCrawl)
+	httpapi.Add(r, httpapi.Route{ID: "suspend-crawl", Method: http.MethodPost, Path: "/v1/crawls/{id}/suspend", Access: httpapi.Curator, Vital: true, NotesKey: true,
+		Summary: "Stop fetching until the crawl is resumed"}, onChange("suspend", s.SuspendCrawl))
+	httpapi.Add(r, httpapi.Route{ID: "resume-crawl", Method: http.MethodPost, Path: "/v1/crawls/{id}/resume", Access: httpapi.Curator, NotesKey: true,
+		Summary: "Carry on with a suspended or paused crawl"}, onChange("resume", s.ResumeCrawl))
+	httpapi.Add(r, httpapi.Route{ID: "cancel-crawl", Method: http.MethodPost, Path: "/v1/crawls/{id}/cancel", Access: httpapi.Curator, Vital: true, Final: true,
+		Summary: "End a crawl, and keep what it has saved"}, httpapi.OnCrawl(s.CancelCrawl))
+	httpapi.Add(r, httpapi.Route{ID: "retry-crawl", Method: http.MethodPost, Path: "/v1/crawls/{id}/retry", Access: httpapi.Curator, NotesKey: true, Status: http.StatusCreated, Long: true,
+		Summary: "Make a new crawl of the URLs of an ended one that failed, were cut short or got an error that may pass",
+		Details: "It has the old crawl's settings, apart from those in the body, and follows links to the pages that the old one lacks. " +
+			"It is refused with 409 if there are no such URLs."}, s.retryCrawl)
+	httpapi.Add(r, httpapi.Route{ID: "list-partitions", Method: http.MethodGet, Path: "/v1/crawls/{id}/partitions", Access: httpapi.Reader,
+		Summary: "Show which worker holds a crawl, and under which fencing token"}, s.listPartitions)
+}
+
+// Crawl returns one of the caller's crawls.
+func (s *Service) Crawl(ctx context.Context, caller httpapi.Caller, id string) (api.Crawl, error) {
+	c, err := s.cfg.Owned.CrawlOrInCare(ctx, caller, id)
+	if hold, held := s.cfg.Owned.Hold(caller, id); held && errors.Is(err, ledger.ErrNoCrawl) {
+		return api.Crawl{}, fmt.Errorf("%w: it has been deleted, but up to %d of its bytes still count against max_bytes. %s", err, hold.Bytes, owned.HoldAdvice(hold.Reason))
+	}
+	s.cfg.Owned.ConfirmShown(ctx, c)
+	return s.Answer(c, err)
+}
+
+type createCrawlInput struct {
+	Body api.CrawlRequest
+}
+
+func (s *Service) createCrawl(ctx context.Context, caller httpapi.Caller, in *createCrawlInput) (*httpapi.Created[api.Crawl], error) {
+	spec, err := s.specOf(ctx, caller, in.Body)
+	if err != nil {
+		return nil, err
+	}
+	if !caller.Operator { // Checking its token has brought this coordinator up to date, and doing so again would delay the start.
+		ctx = kv.Synced(ctx)
+	}
+	c, err := s.CreateCrawl(ctx, caller, spec, caller.Key)
+	return &httpapi.Created[api.Crawl]{Location: "/v1/crawls/" + c.ID, Body: c}, err
+}
+
+// sessionOf returns nil for a request that has no session.
+func sessionOf(r api.CrawlRequest) (*crawl.Session, error) {
+	session, err := r.ParseSession()
+	if err = cmp.Or(err, signin.CheckNames(session)); err != nil {
+		return nil, httpapi.Invalid("body.session", "%v", err)
+	}
+	return session, nil
+}
+
+// specOf checks a request, and fills in the caller's defaults.
+func (s *Service) specOf(ctx context.Context, caller httpapi.Caller, r api.CrawlRequest) (crawl.Spec, error) {
+	spec := r.Spec()
+	check := func() (err error) {
+		if spec.Session, err = sessionOf(r); err != nil {
+			return err
+		} else if spec.Session != nil {
+			spec.SessionOf = caller.Identity()
+		}
+		if err := checkRequest(r); err != nil {
+			return err
+		}
+		err = httpapi.HidePassword(&spec)
+		spec.InClear = signin.InClear(&spec)
+		return err
+	}
+	if err := s.cfg.Limiters.RunCheck(ctx, caller, check); err != nil {
+		return spec, err
+	}
+	// Of the defaults, only the delays can lie beyond a tenant's bounds.
+	if r.Politeness.DelayMS == nil && !caller.Operator {
+		tenant, err := s.cfg.Accounts.Account(kv.Synced(ctx), caller.Tenant) // as in createCrawl
+		if err != nil {
+			return spec, err
+		}
+		spec.Politeness = spec.Politeness.AtLeast(tenant.Record.Limits.GetMinDelayMs())
+		spec.Politeness.EmbedDelayMS = cmp.Or(r.Politeness.EmbedDelayMS, spec.Politeness.EmbedDelayMS)
+	}
+	return spec, nil
+}
+
+// CreateCrawl admits a valid spec, and returns once the crawl is in the ledger. A key that
+// this tenant has used before yields the crawl that it made then.
+func (s *Service) CreateCrawl(ctx context.Context, caller httpapi.Caller, spec crawl.Spec, idempotencyKey string) (api.Crawl, error) {
+	var c ledger.Crawl
+	err := s.prepare(ctx, caller, caller.Tenant, spec, func(spec crawl.Spec, list string) (err error) {
+		c, err = s.cfg.Ledger.SubmitListed(ctx, caller.Tenant, caller.Name, spec, list, idempotencyKey)
+		return err
+	})
+	if err == nil || httpapi.Status(err) == http.StatusServiceUnavailable {
+		return s.Answer(c, err)
+	}
+	// The crawl of a repeated key may have retired, or its spec may no longer pass, as when its base has been deleted.
+	if id := cmp.Or(c.ID, s.cfg.Ledger.CrawlOfKey(caller.Tenant, idempotencyKey)); id != "" {
+		if c, err = s.cfg.Catalog.Crawl(ctx, id); errors.Is(err, ledger.ErrNoCrawl) {
+			err = ledger.ErrKeyOfDeleted
+		}
+	}
+	return s.Answer(c, err)
+}
+
+// prepare checks a spec's collection and base, and stores its seeds as a list if they are too many for the ledger.
+// It then calls submit with the spec, and the list that has its seeds, if any.
+func (s *Service) prepare(ctx context.Context, caller httpapi.Caller, tenant string, spec crawl.Spec, submit func(spec crawl.Spec, list string) error) error {
+	if err := s.cfg.AdminRules.CheckPublishing(ctx, caller, tenant, spec.Collection); err != nil {
+		return err
+	}
+	if err := s.cfg.Catalog.CheckBase(ctx, tenant, spec.Base()); err != nil {
+		return err
+	}
+	if len(spec.Seeds) <= crawl.MaxInlineSeeds {
+		return submit(spec, spec.SeedList)
+	}
+	list, err := s.storeSeeds(ctx, tenant, linesOf(spec.Seeds), uploadTimeout)
+	if err != nil {
+		return err
+	}
+	defer s.closeSeedList(ctx, list.ID)
+	spec.Seeds = nil
+	return submit(spec, list.ID)
+}
+
+// recordIsDamaged reports whether only the id of a listed crawl is known, and tells the operator if so.
+func (s *Service) recordIsDamaged(c ledger.Crawl) bool {
+	if c.Record == nil {
+		s.cfg.Log.Warn("a list lacks an ended crawl, as its record in the store is damaged", "crawl", c.ID)
+	}
+	return c.Record == nil
+}
+
+func (s *Service) listPartitions(ctx context.Context, caller httpapi.Caller, in *httpapi.CrawlPath) (*httpapi.Reply[api.PartitionList], error) {
+	partitions, err := s.Partitions(ctx, caller, in.ID)
+	return httpapi.ReplyWith(api.PartitionList{Partitions: partitions}, err)
+}
+
+// Partitions says who holds one of the caller's crawls.
+func (s *Service) Partitions(ctx context.Context, caller httpapi.Caller, id string) ([]api.Partition, error) {
+	c, err := s.cfg.Owned.Crawl(ctx, caller, id)
+	if err == nil && c.Token != c.Head.Token { // Its new holder may be fetching already, but is shown only once the store has it.
+		s.cfg.Ledger.AllowWitness(ctx)
+		c, err = s.cfg.Owned.Crawl(ctx, caller, id)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return []api.Partition{{ID: c.Head.Partition, Worker: httpapi.Optional(c.Worker), Token: c.Token}}, nil
+}

@@ -1,0 +1,61 @@
+package crawls
+
+// This file deletes crawls, and tells users why a deleted crawl's room has not come back.
+
+import (
+	"context"
+	"errors"
+
+	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/store/pack"
+)
+
+type deleteCrawlInput struct {
+	httpapi.CrawlPath
+	Discard bool `query:"discard" doc:"Erase the crawl although damage hides whether pages would be lost: its own that lie in other folders, or an import's. It also works on a crawl that is deleted, and held for damage."`
+}
+
+func (s *Service) deleteCrawl(ctx context.Context, caller httpapi.Caller, in *deleteCrawlInput) (*struct{}, error) {
+	_, err := s.cfg.Owned.CrawlOrInCare(ctx, caller, in.ID)
+	if _, held := s.cfg.Owned.Hold(caller, in.ID); held && in.Discard {
+		return nil, s.cfg.Catalog.Discard(ledger.Unshown(ctx), in.ID)
+	} else if errors.Is(err, pack.ErrDamaged) && !in.Discard {
+		if err := s.cfg.Catalog.CheckRescuable(ctx, in.ID); err != nil {
+			return nil, err
+		}
+	}
+	return nil, s.delete(ctx, caller, in.ID, in.Discard)
+}
+
+// DeleteCrawl forgets a crawl that has ended, and its archive.
+func (s *Service) DeleteCrawl(ctx context.Context, caller httpapi.Caller, id string) error {
+	return s.delete(ctx, caller, id, false)
+}
+
+func (s *Service) delete(ctx context.Context, caller httpapi.Caller, id string, discard bool) error {
+	ctx = ledger.Unshown(ctx)
+	c, err := s.cfg.Owned.CrawlOrInCare(ctx, caller, id)
+	if errors.Is(err, pack.ErrDamaged) {
+		return s.deleteDamaged(ctx, caller, id, discard)
+	} else if err != nil {
+		return err
+	}
+	c.Discard = discard
+	return s.cfg.Catalog.Delete(ctx, c)
+}
+
+// deleteDamaged deletes a crawl whose record cannot be read, and so does not say whose it is.
+func (s *Service) deleteDamaged(ctx context.Context, caller httpapi.Caller, id string, discard bool) error {
+	owners := []string{caller.Tenant}
+	if caller.Operator {
+		tenants, err := s.cfg.Ledger.Tenants(ctx)
+		if err != nil {
+			return err
+		}
+		for _, tenant := range tenants {
+			owners = append(owners, tenant.Name)
+		}
+	}
+	return s.cfg.Catalog.DeleteDamaged(ctx, id, owners, discard)
+}

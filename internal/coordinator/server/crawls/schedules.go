@@ -1,0 +1,154 @@
+package crawls
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/sys/calendar"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+func (s *Service) addScheduleRoutes(r *httpapi.Router) {
+	httpapi.Add(r, httpapi.Route{ID: "create-schedule", Method: http.MethodPost, Path: "/v1/schedules", Access: httpapi.Curator, NotesKey: true, Status: http.StatusCreated,
+		Summary: "Make a crawl again and again, at the times of a cron line",
+		Details: "Each run is made exactly once, and one is skipped while the last has not ended."}, s.createSchedule)
+	httpapi.Add(r, httpapi.Route{ID: "list-schedules", Method: http.MethodGet, Path: "/v1/schedules", Access: httpapi.Reader,
+		Summary: "List schedules, newest first"}, s.listSchedules)
+	httpapi.Add(r, httpapi.Route{ID: "get-schedule", Method: http.MethodGet, Path: "/v1/schedules/{id}", Access: httpapi.Reader,
+		Summary: "Get a schedule, and what became of its last run"}, s.getSchedule)
+	httpapi.Add(r, httpapi.Route{ID: "list-schedule-seeds", Method: http.MethodGet, Path: "/v1/schedules/{id}/seeds", Access: httpapi.Reader,
+		Summary: "List all the seeds of a schedule"}, s.listScheduleSeeds)
+	httpapi.Add(r, httpapi.Route{ID: "update-schedule", Method: http.MethodPatch, Path: "/v1/schedules/{id}", Access: httpapi.Curator, NotesKey: true,
+		Summary: "Change or pause a schedule. The runs that it has made carry on as they are"}, s.updateSchedule)
+	httpapi.Add(r, httpapi.Route{ID: "delete-schedule", Method: http.MethodDelete, Path: "/v1/schedules/{id}", Access: httpapi.Admin,
+		Summary: "Delete a schedule. Its crawls stay, and carry on"}, s.deleteSchedule)
+}
+
+type createScheduleInput struct {
+	Body api.ScheduleRequest
+}
+
+func (s *Service) createSchedule(ctx context.Context, caller httpapi.Caller, in *createScheduleInput) (*httpapi.Created[api.Schedule], error) {
+	schedule, err := s.CreateSchedule(ctx, caller, in.Body, caller.Key)
+	return &httpapi.Created[api.Schedule]{Location: "/v1/schedules/" + schedule.ID, Body: schedule}, err
+}
+
+// CreateSchedule checks a request as if its crawl were submitted now, except for the tenant's quota and queue.
+func (s *Service) CreateSchedule(ctx context.Context, caller httpapi.Caller, r api.ScheduleRequest, idempotencyKey string) (api.Schedule, error) {
+	record := &wire.ScheduleRecord{CreatedBy: caller.Name, Cron: strings.TrimSpace(r.Cron), Timezone: cmp.Or(r.Timezone, "UTC"), Dedup: r.Dedup, Paused: r.Paused}
+	if r.KeepDays != nil {
+		if err := caller.MustBe(httpapi.Admin, "set keep_days, which deletes runs"); err != nil {
+			return api.Schedule{}, err
+		}
+		record.KeepDays = *r.KeepDays
+	}
+	var first time.Time
+	err := s.cfg.Limiters.RunCheck(ctx, caller, func() (err error) {
+		first, err = firstRun(record)
+		return err
+	})
+	if err != nil {
+		return api.Schedule{}, err
+	}
+	var schedule ledger.Schedule
+	spec, err := s.specOf(ctx, caller, r.Crawl)
+	if err == nil {
+		err = s.prepare(ctx, caller, caller.Tenant, spec, func(spec crawl.Spec, list string) (err error) {
+			schedule, err = s.cfg.Ledger.CreateSchedule(ctx, caller.Tenant, spec, list, idempotencyKey, record, first)
+			return err
+		})
+	}
+	if id := s.cfg.Ledger.ScheduleOfKey(caller.Tenant, idempotencyKey); err != nil && id != "" { // as in CreateCrawl
+		schedule, err = s.cfg.Ledger.Schedule(ctx, id)
+	}
+	if err != nil {
+		return api.Schedule{}, blameCrawl(err)
+	}
+	return describeSchedule(schedule)
+}
+
+// blameCrawl makes an error in a field of a crawl one in the schedule's crawl.
+func blameCrawl(err error) error {
+	if field := httpapi.BlamedField(err); field != nil && field.Location != "body.cron" && field.Location != "body.timezone" {
+		return httpapi.Invalid(strings.Replace(field.Location, "body", "body.crawl", 1), "%s", field.Message)
+	}
+	return err
+}
+
+func firstRun(record *wire.ScheduleRecord) (time.Time, error) {
+	times, err := calendar.Parse(record.Cron, record.Timezone)
+	if errors.Is(err, calendar.ErrZone) {
+		return time.Time{}, httpapi.Invalid("body.timezone", "%v", err)
+	} else if err != nil {
+		return time.Time{}, httpapi.Invalid("body.cron", "%v", err)
+	}
+	first := times.Next(time.Now())
+	if first.IsZero() {
+		return first, httpapi.Invalid("body.cron", "%q names a time that never comes", record.Cron)
+	}
+	return first, nil
+}
+
+func describeSchedule(s ledger.Schedule) (api.Schedule, error) {
+	spec, err := s.NextSpec()
+	shown := api.Schedule{
+		ID: s.ID, Tenant: s.Record.Tenant, Cron: s.Record.Cron, Timezone: s.Record.Timezone, Crawl: shownSpec(spec), Dedup: s.Record.Dedup,
+		SeedCount: max(int(s.Listed), len(spec.Seeds)), SeedsVersion: seedsVersion(s.Record, spec),
+		CreatedBy: cmp.Or(s.Record.CreatedBy, s.Record.Tenant), CreatedAt: httpapi.TimeOf(s.Record.Created), Paused: s.Record.Paused, LastCrawl: httpapi.Optional(s.Runs.Crawl),
+	}
+	if !s.Record.Paused {
+		shown.NextRunAt = new(httpapi.TimeOf(s.Next()))
+	}
+	if s.Record.KeepDays > 0 {
+		shown.KeepDays = &s.Record.KeepDays
+	}
+	if s.Runs.Outcome != "" {
+		shown.LastRun = &api.Run{DueAt: httpapi.TimeOf(s.Runs.LastDue), Outcome: s.Runs.Outcome, Detail: s.Runs.Detail}
+	}
+	return shown, err
+}
+
+// Schedule returns one of the caller's schedules.
+func (s *Service) Schedule(ctx context.Context, caller httpapi.Caller, id string) (api.Schedule, error) {
+	schedule, err := s.cfg.Ledger.Schedule(ctx, id)
+	if err != nil || !caller.Sees(schedule.Record.Tenant) {
+		return api.Schedule{}, cmp.Or(err, ledger.ErrNoSchedule)
+	}
+	return describeSchedule(schedule)
+}
+
+func (s *Service) getSchedule(ctx context.Context, caller httpapi.Caller, in *httpapi.IDPath) (*httpapi.Reply[api.Schedule], error) {
+	return httpapi.ReplyWith(s.Schedule(ctx, caller, in.ID))
+}
+
+func (s *Service) listSchedules(ctx context.Context, caller httpapi.Caller, query *api.ScheduleQuery) (*httpapi.Reply[api.SchedulePage], error) {
+	schedules, err := s.cfg.Ledger.Schedules(ctx, ledger.Query{Tenant: caller.ListsFor(query.Tenant), Before: query.Cursor, Limit: query.Limit})
+	page, size := api.SchedulePage{Schedules: []api.Schedule{}}, 0
+	for i, schedule := range schedules {
+		if i == query.Limit || size > httpapi.MaxPageBytes {
+			page.Next = &schedules[i-1].ID
+			break
+		}
+		shown, err := describeSchedule(schedule)
+		if err != nil {
+			return nil, err
+		}
+		page.Schedules, size = append(page.Schedules, shown), size+len(schedule.Record.Spec)
+	}
+	return httpapi.ReplyWith(page, err)
+}
+
+func (s *Service) deleteSchedule(ctx context.Context, caller httpapi.Caller, in *httpapi.IDPath) (*struct{}, error) {
+	if _, err := s.Schedule(ctx, caller, in.ID); err != nil {
+		return nil, err
+	}
+	return nil, s.cfg.Ledger.DeleteSchedule(ctx, in.ID)
+}

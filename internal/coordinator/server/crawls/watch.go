@@ -1,0 +1,72 @@
+package crawls
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
+)
+
+func (s *Service) addWatchRoutes(r *httpapi.Router) {
+	httpapi.Add(r, httpapi.Route{ID: "get-history", Method: http.MethodGet, Path: "/v1/crawls/{id}/history", Access: httpapi.Reader,
+		Summary: "Show a running crawl's speed, and its share against what it got, over time"}, s.history)
+	httpapi.Add(r, httpapi.Route{ID: "preview-exclusion", Method: http.MethodPost, Path: "/v1/crawls/{id}/exclusion-preview", Access: httpapi.Curator, Harmless: true, Costly: true,
+		Summary: "Show what a pattern would remove from the queue. It changes nothing"}, s.previewExclusion)
+	httpapi.Add(r, httpapi.Route{ID: "get-promises", Method: http.MethodGet, Path: "/v1/cluster/promises", Access: httpapi.Operator, Vital: true,
+		Summary: "Show shares against what crawls got, start times, and recoveries"}, s.promises)
+}
+
+func (s *Service) history(ctx context.Context, caller httpapi.Caller, in *httpapi.CrawlPath) (*httpapi.Reply[api.History], error) {
+	if _, err := s.cfg.Owned.Crawl(ctx, caller, in.ID); err != nil {
+		return nil, err
+	}
+	return httpapi.ReplyWith(api.History{Points: s.cfg.Observer.History(in.ID)}, nil)
+}
+
+type previewInput struct {
+	httpapi.CrawlPath
+	Body api.PreviewRequest
+}
+
+// previewExclusion asks any worker, since the answer comes from the store. A suspended
+// crawl has no holder, and a giant's holder has the least time to spare.
+func (s *Service) previewExclusion(ctx context.Context, caller httpapi.Caller, in *previewInput) (*httpapi.Reply[api.ExclusionPreview], error) {
+	if _, err := crawl.CheckPatterns([]string{in.Body.Pattern}); err != nil {
+		return nil, httpapi.Invalid("body.pattern", "%v", err)
+	}
+	c, err := s.unended(ctx, caller, in.ID)
+	if err != nil {
+		return nil, err
+	}
+	leases, _ := s.cfg.Ledger.Leases()
+	leases = slices.DeleteFunc(leases, func(l *wire.LeaseRecord) bool { return l.Barred || l.Lease.Cell != nil }) // A cell's death must be its own crawl's doing.
+	if len(leases) == 0 {
+		return nil, fmt.Errorf("%w: no worker is live", httpapi.ErrUnavailable)
+	}
+	inspector := rpc.NewInspectorClient(s.cfg.Network.Conn(leases[rand.IntN(len(leases))].Lease.Address))
+	preview, err := inspector.Preview(ctx, &wire.PreviewRequest{Position: c.Head.Position, Pattern: in.Body.Pattern})
+	if status.Code(err) == codes.InvalidArgument {
+		return nil, httpapi.Invalid("body.pattern", "%s", status.Convert(err).Message())
+	}
+	return httpapi.ReplyWith(api.ExclusionPreview{
+		Pending: preview.GetPending(), Examined: preview.GetExamined(), Examples: httpapi.OrEmpty(preview.GetExamples()),
+		Matching: preview.GetMatching(), AtLeast: preview.GetLeast(), AtMost: preview.GetMost(),
+	}, err)
+}
+
+func (s *Service) promises(ctx context.Context, _ httpapi.Caller, query *api.PromisesQuery) (*httpapi.Reply[api.Promises], error) {
+	if err := s.cfg.Ledger.Sync(ctx); err != nil {
+		return nil, err
+	}
+	return httpapi.ReplyWith(s.cfg.Observer.Promises(*query), nil)
+}

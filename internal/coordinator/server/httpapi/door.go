@@ -1,0 +1,165 @@
+package httpapi
+
+// Every route that may change something is served through this door. The change's own transaction checks its token,
+// its role and its idempotency key. It takes effect at once, but is confirmed only when the store has it.
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger"
+)
+
+const keyHeader, maxKeyLength = "Idempotency-Key", 256
+
+var errLapsed = fmt.Errorf("%w: this coordinator has not reached the store for two minutes; crawls can still be suspended and cancelled", ErrUnavailable)
+
+func (rt Route) changes() bool { return rt.Method != http.MethodGet && !rt.Harmless }
+
+func keyParameter() *huma.Param {
+	return &huma.Param{Name: keyHeader, In: "header", Schema: &huma.Schema{Type: huma.TypeString, MaxLength: new(maxKeyLength)},
+		Description: "A repeat with the same key changes nothing, and returns what the first call made, as it is now."}
+}
+
+// throughDoor wraps the handler of a route that changes something.
+func throughDoor[I, O any](router *Router, rt Route, handler func(context.Context, Caller, *I) (*O, error)) func(context.Context, Caller, *I) (*O, error) {
+	return func(ctx context.Context, caller Caller, in *I) (*O, error) {
+		admitted := ctx.Value(admissionKey{}).(admission)
+		call := ledger.Call{Tenant: caller.Tenant, Token: caller.Token, HungUp: func() bool { return admitted.conn.hungUp(admitted.patience(rt)) }}
+		key := admitted.key
+		if len([]rune(key)) > maxKeyLength {
+			return nil, Invalid("header."+keyHeader, "it may have %d characters", maxKeyLength)
+		}
+		if call.OnlyIfRefused = rt.NotesKey; rt.NotesKey {
+			caller.Key = key
+		}
+		if key != "" && rt.hasKeyAtDoor() { // It includes what is asked for, so that a key which is used again by mistake loses no change.
+			asked, err := json.Marshal(in)
+			if err != nil {
+				return nil, err
+			}
+			call.Key = rt.ID + "\x00" + key + "\x00" + string(asked)
+		}
+		ctx = ledger.WithCall(ctx, call)
+		out, err := handler(ctx, caller, in)
+		err = router.cfg.Problems.UnlessDeleted(ctx, caller, in, err)
+		noted := false
+		if call.Key != "" && isRefusal(err) {
+			changed, failure := router.cfg.Ledger.NoteRefusal(ctx, Status(err) == http.StatusConflict)
+			if _, hasBody := any(out).(result); failure != nil || changed && !hasBody {
+				out, err = nil, failure
+			}
+			noted = !changed
+		}
+		admitted.leave() // or the tenant's next crawls would wait for the store before they start
+		if err = router.confirmAnswer(ctx, noted, out, err); admitted.lapsed != nil && router.checkContact() != nil {
+			return nil, withoutState(err)
+		} else if err != nil {
+			return out, err
+		}
+		return out, router.recount(ctx, caller, out)
+	}
+}
+
+// withoutState turns the outcome of a change into one that shows nothing of the ledger, which may no longer be the cluster's.
+func withoutState(err error) error {
+	if _, inForce := errors.AsType[*unconfirmed](err); inForce || err == nil {
+		return newUnconfirmed(nil)
+	}
+	return errLapsed
+}
+
+// hasKeyAtDoor reports whether the door notes its key, if only when it is refused. A late call that only makes or adds something undoes nothing.
+func (rt Route) hasKeyAtDoor() bool {
+	return !rt.Final && (!rt.NotesKey || rt.Status != http.StatusCreated && rt.Upload == nil)
+}
+
+// isRefusal reports whether an error rests on the ledger's state.
+func isRefusal(err error) bool {
+	return err != nil && (Status(err) == http.StatusNotFound || Status(err) == http.StatusConflict)
+}
+
+// patience is for how long after its arrival at this machine a change may be made. Without a key
+// it could undo a newer one, and a coordinator that was frozen begins the call's own time late.
+func (a admission) patience(rt Route) time.Duration {
+	if a.key != "" || !rt.isTimed() {
+		return math.MaxInt64
+	}
+	return min(a.waited, maxWait) + CallTimeout
+}
+
+// confirmAnswer returns a handler's error, or another if the answer rests on something that the store lacks.
+// A refusal that has been noted rests on that note, and any other on everyone's changes.
+func (router *Router) confirmAnswer(ctx context.Context, noted bool, out any, err error) error {
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	if err == nil {
+		if err = router.cfg.Ledger.Confirm(ctx); errors.Is(err, ledger.ErrUnconfirmed) {
+			return newUnconfirmed(out)
+		}
+		return err
+	}
+	if !isRefusal(err) {
+		return err
+	}
+	basis := ctx
+	if !noted {
+		basis = ledger.WithoutCall(ctx)
+	}
+	doubt := cmp.Or(router.cfg.Ledger.Confirm(basis), router.cfg.Ledger.CheckSameGroup(ctx))
+	if !errors.Is(doubt, ledger.ErrUnconfirmed) {
+		return cmp.Or(doubt, err)
+	}
+	return fmt.Errorf("%w: the store lacks the latest changes, so this refusal is not final: %v", ErrUnavailable, err)
+}
+
+// recount describes a cancelled crawl again once the store has its last pages, since its user takes those counts for final.
+func (router *Router) recount(ctx context.Context, caller Caller, out any) error {
+	answer, ok := out.(*Reply[api.Crawl])
+	if !ok || answer.Body.State != crawl.Cancelled {
+		return nil
+	}
+	final, err := router.cfg.Crawls.Crawl(ctx, caller, answer.Body.ID)
+	if errors.Is(err, ledger.ErrNotFound) { // It has been deleted meanwhile.
+		return nil
+	}
+	answer.Body = final
+	return err
+}
+
+// An unconfirmed is the answer to a change that is in force, and that the store lacks.
+type unconfirmed struct {
+	*huma.ErrorModel
+	Result any `json:"result,omitempty"` // the body that success would have had
+}
+
+// A result is an answer with a body, and perhaps the path of something that the call has made.
+type result interface {
+	PathAndBody() (path string, body any)
+}
+
+func (r *Reply[T]) PathAndBody() (string, any)   { return "", r.Body }
+func (c *Created[T]) PathAndBody() (string, any) { return c.Location, c.Body }
+
+func newUnconfirmed(out any) *unconfirmed {
+	p := &unconfirmed{ErrorModel: newProblem(http.StatusServiceUnavailable,
+		"the change is in force, but not yet safe: the store lacks it, so the loss of the coordinators' disks would undo it")}
+	p.Type = api.ProblemUnconfirmed
+	if r, ok := out.(result); ok {
+		p.Instance, p.Result = r.PathAndBody()
+	}
+	if p.Instance != "" {
+		p.Detail += "; it has made " + p.Instance
+	}
+	return p
+}

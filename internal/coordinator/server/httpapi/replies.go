@@ -1,0 +1,33 @@
+package httpapi
+
+import (
+	"time"
+)
+
+// OrEmpty keeps an empty list from being encoded as null.
+func OrEmpty[T any](list []T) []T {
+	if list == nil {
+		return []T{}
+	}
+	return list
+}
+
+// Optional returns nil for a zero value.
+func Optional[T comparable](v T) *T {
+	if v == *new(T) {
+		return nil
+	}
+	return &v
+}
+
+func TimeOf(unixNano int64) time.Time { return time.Unix(0, unixNano).UTC() }
+
+func OptionalTime(unixNano int64) *time.Time {
+	if unixNano == 0 {
+		return nil
+	}
+	return new(TimeOf(unixNano))
+}
+
+// MaxPageBytes ends a page early. A reply is encoded in memory, and 1,000 crawls may have a megabyte of seeds each.
+const MaxPageBytes = 2 << 20

@@ -1,0 +1,63 @@
+// Package owned finds the crawls and collections that belong to a caller, for every part of the API.
+package owned
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/harborlight/fairshare/internal/coordinator/catalog"
+	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
+	"github.com/harborlight/fairshare/internal/ledger"
+)
+
+// A Finder looks things up for a caller. A tenant owns what it has made, and the operator counts as the owner of everything.
+// A Finder never tells a tenant that another tenant's crawl or collection exists: the error is the same as for a wrong name.
+type Finder struct {
+	Ledger  *ledger.Ledger
+	Catalog catalog.Catalog
+}
+
+// Collection returns one of the caller's collections.
+func (f Finder) Collection(ctx context.Context, caller httpapi.Caller, path httpapi.CollectionPath) (ledger.Collection, error) {
+	return f.Ledger.Collection(ctx, path.Owner(caller), path.Name)
+}
+
+// Crawl returns a crawl if it is the caller's. Another tenant's is not found, exactly like one
+// that does not exist. A crawl's tenant never changes, so the answer holds for a write that follows.
+func (f Finder) Crawl(ctx context.Context, caller httpapi.Caller, id string) (ledger.Crawl, error) {
+	if !caller.Operator && caller.Tenant == "" {
+		return ledger.Crawl{}, ledger.ErrNoCrawl
+	}
+	return f.Catalog.CrawlOf(ctx, caller.ListsFor(""), id)
+}
+
+// ConfirmShown has a read wait as the answer to a change does, if it shows one that the loss of disks could still undo.
+func (f Finder) ConfirmShown(ctx context.Context, crawls ...ledger.Crawl) {
+	if slices.ContainsFunc(crawls, func(c ledger.Crawl) bool { return c.Unwitnessed }) {
+		f.Ledger.AllowWitness(ctx)
+	}
+}
+
+var ErrGrowing = fmt.Errorf("%w: the crawl is cancelled, but the store has yet to confirm its last pages", httpapi.ErrUnavailable)
+
+// WholeCrawl is owned for a caller who would take the archive of a cancelled crawl for all that it has saved.
+func (f Finder) WholeCrawl(ctx context.Context, caller httpapi.Caller, id string) (ledger.Crawl, error) {
+	c, err := f.Crawl(ctx, caller, id)
+	if err == nil && c.Growing {
+		err = ErrGrowing
+	}
+	return c, err
+}
+
+var errNoImport = fmt.Errorf("import %w", ledger.ErrNotFound)
+
+func (f Finder) Import(ctx context.Context, caller httpapi.Caller, id string) (ledger.Crawl, error) {
+	c, err := f.Crawl(ctx, caller, id)
+	if errors.Is(err, ledger.ErrNoCrawl) || err == nil && !c.Spec.IsImport() {
+		return c, errNoImport
+	}
+	f.ConfirmShown(ctx, c)
+	return c, err
+}

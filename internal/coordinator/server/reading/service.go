@@ -1,0 +1,49 @@
+// Package reading serves what crawls have saved: downloads, lookups of captures, replay and WASAPI.
+package reading
+
+import (
+	"log/slog"
+
+	"github.com/harborlight/fairshare/internal/archive/export"
+	"github.com/harborlight/fairshare/internal/coordinator/catalog"
+	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
+	"github.com/harborlight/fairshare/internal/coordinator/server/owned"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/store"
+)
+
+// Config is all that a Service needs.
+type Config struct {
+	Ledger  *ledger.Ledger
+	Catalog catalog.Catalog
+	Store   store.Store
+	Exports *export.Exporter
+	Log     *slog.Logger
+
+	Owned    owned.Finder
+	Links    httpapi.Links
+	Limiters *httpapi.Limiters
+	Problems httpapi.Problems
+}
+
+// A Service reads archives for their owners. A crawl's archive is its WARC records, and an output is
+// a file that is made from an archive, such as a WACZ or a report. A download that breaks never looks whole:
+// the client gets a problem document or a transport error.
+//
+// A Service keeps no state, and is safe for concurrent use.
+type Service struct{ cfg Config }
+
+// New returns a Service.
+func New(cfg Config) *Service { return &Service{cfg} }
+
+// AddRoutes has a router serve this package's part of the API.
+func (s *Service) AddRoutes(r *httpapi.Router) {
+	s.addCaptureRoutes(r)
+	s.addCDXRoute(r)
+	s.addDownloadRoutes(r)
+	s.addImportFileRoutes(r)
+	s.addOutputRoutes(r)
+	s.addReadTokenRoute(r)
+	s.addReplayRoutes(r)
+	s.addWASAPIRoutes(r)
+}
