@@ -12,6 +12,8 @@
 
 **What "alike" means.** Session ids compare a page's template, which leaves out numbers and the words of its URL. That would take "Offer 1" and "Offer 2" for one page. So tracking parameters compare words, numbers, links and embeds. Only clocks and tokens may differ. A page that scripts build gives no evidence, since its scripts can read the parameter. A site with a random advertisement in its HTML therefore gets a request for each name, which costs time and loses nothing.
 
+**Watches.** A run with `only_new` leaves out a link whose page the collection has under other tracking parameters. It writes no redirect for that link. It now fetches the link if one earlier crawl has two such captures of the page with different digests. Demanding equal digests first would fetch every article of a site with a clock in its pages again, in each run whose feed has new parameters.
+
 **Tests that were replaced.**
 - `TestPagesAreNotFetchedAgainForEachSource` allows 42 requests in place of 41.
 - `TestAPageIsFetchedOnceAndEachOfItsNamesHasOneRecord` is now `TestOnlyOnePageOfASiteIsFetchedTwiceAndEachOfItsNamesHasOneRecord`.

@@ -48,3 +48,22 @@ func TestKeepDaysKeepsAnArticleThatWasFirstFoundAsAnEmbed(t *testing.T) {
 		})
 	}
 }
+
+func TestAWatchFetchesEachNewValueOfATrackingParameterThatAPageHeeds(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		o, paths := n.open(outlet{special: map[string][2]string{}}), []string{}
+		for _, offers := range []string{"apples pears plums", "cherries"} {
+			for offer := range strings.FieldsSeq(offers) {
+				paths = append(paths, "/offer?utm_content="+offer)
+				n.edit(func() { o.special["/offer?utm_content="+offer] = [2]string{"text/html", "Buy " + offer} })
+			}
+			n.links(o, "/", paths...)
+			n.crawl(o, onlyNew)
+			for _, path := range paths {
+				if !n.replays(o, path) {
+					n.Errorf("%s is missing", path)
+				}
+			}
+		}
+	})
+}

@@ -54,6 +54,7 @@ func leaveImports(in *installation, u user) (check func()) {
 			}
 			return slices.Equal(backup, files[1:])
 		})
+		bring("", request).get("").has(u.T, "progress.saved", 0, "files.known", len(files)-1, "warnings.#", 0) // Only now can the ARC be read.
 		bring("", request).get("").has(u.T, "progress.saved", 0, "files.known", len(files))
 		eventually(u.T, "the revisit has its original's text", func() bool {
 			return bytes.Contains(u.poll("/v1/crawls/"+upload.id+"/text").body, []byte("The council met."))

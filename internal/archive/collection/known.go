@@ -147,7 +147,7 @@ func (k *Known) find(ctx context.Context, name string, since time.Time, embed bo
 		return failure == nil && !(ok && embed)
 	})
 	if err = cmp.Or(err, failure); err == nil && found.Crawl == "" && !embed && k.spec.Scope.SkipTraps {
-		found, _, err = k.reader.Namesake(ctx, name, k.made, serves)
+		found, err = k.reader.idleNamesake(ctx, name, k.made, serves)
 	}
 	return found, err
 }

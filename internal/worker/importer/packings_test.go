@@ -117,6 +117,7 @@ func otherPackings(t testing.TB, seed uint64) (files map[string][]byte, urls []s
 	return map[string][]byte{
 		"ARC 1": slices.Concat(arc1...), "ARC 1 by record": gzipped(arc1...), "ARC 1 whole": gzipped(slices.Concat(arc1...)),
 		"ARC 2": slices.Concat(arc2...), "ARC 2 by record": gzipped(arc2...), "ARC 2 whole": gzipped(slices.Concat(arc2...)),
+		"ARC in pieces": gzipped(slices.Collect(slices.Chunk(slices.Concat(arc1...), 100))...), "padded tar in gzip": append(gzipped(tarOf(halves...)), make([]byte, 999)...),
 		"ARC without its version block": gzipped(arc1[2:]...),
 		"two ARCs":                      slices.Concat(slices.Concat(arcOf(1, urls[:2]), arcOf(2, urls[2:]))...),
 
@@ -187,6 +188,9 @@ func TestOtherPackingsKeepWhatIsSoundAndHaveBounds(t *testing.T) {
 		file          []byte
 		kept, problem string
 	}{
+		{gzipped(arc[0], bytes.Replace(arc[2], []byte("<title>"), []byte("<title>more"), 1), arc[3]), "2", "does not have the length"},
+		{gzipped(arc[0], bytes.Replace(arc[2], []byte("<title>"), nil, 1), arc[3]), "2", "cut short"},
+		{gzipped(arc[0], []byte("Dear reader\n"), arc[3]), "2", "no ARC record"},
 		{gzipped(arc...)[:len(gzipped(arc...))-40], "1", "cut short"},
 		{slices.Concat(slices.Concat(arc[:3]...), bytes.Replace(arc[3], []byte("<title>"), []byte("<title>more"), 1)), "1", "does not have the length"},
 		{slices.Concat(slices.Concat(arc[:3]...), []byte("Dear reader\n")), "1", "no ARC record"},
@@ -220,6 +224,10 @@ func TestTheOdditiesOfOldARCsAreRead(t *testing.T) {
 			"ftp://a.test/file 192.0.2.1 19961104142103 no-type 2\nhi\n" +
 			fmt.Sprintf("http://a.test/last - 19961104142103123 %d\r\n%s", len(block), block)
 		entries, _, problems := readFile(t, []byte(file), cursor{})
+		first, rest, _ := strings.Cut(file, "\n\nhttp:")
+		if same, _, flaws := readFile(t, gzipped([]byte(first+"\n\n"), []byte("http:"+rest)), cursor{}); len(same) != len(entries) || flaws != nil {
+			t.Errorf("in gzip, with a length that is off by %d: %v, with %q", off, urlsOf(same), flaws)
+		}
 		var got []string
 		for _, e := range entries {
 			got = append(got, fmt.Sprint(e.URL, " ", e.Time.Format(index.TimeLayout)[:14], " ", e.Status, " ", e.MIME, " ", e.Bytes))

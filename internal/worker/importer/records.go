@@ -14,6 +14,7 @@ import (
 	"github.com/mikelolasagasti/xz"
 
 	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/archive/warc"
 )
 
 const (
@@ -56,15 +57,16 @@ type reader struct {
 
 	hasConverted bool // some of the records were those of an ARC
 
-	at      cursor
-	last    cursor // behind the last record that was found
-	isWide  bool
-	isSpent bool   // errBomb has been reported, and no further part is read
-	parts   int64  // that have been met
-	within  string // the name of the part
-	copied  int64
-	member  gzip.Reader
-	packer  *gzip.Writer
+	at        cursor
+	last      cursor // behind the last record that was found
+	isWide    bool
+	isSpent   bool   // errBomb has been reported, and no further part is read
+	parts     int64  // that have been met
+	within    string // the name of the part
+	copied    int64
+	member    gzip.Reader
+	converted bufio.Reader // the present record of an ARC
+	packer    *gzip.Writer
 }
 
 // read goes from the cursor to the end.
@@ -182,48 +184,63 @@ func (r *reader) spend(bytes int) error {
 }
 
 // readStored reads a stream that lies in the file as it is.
-func (r *reader) readStored(s stream, warc *io.SectionReader) error {
-	_, base, _ := warc.Outer()
-	rest := func(offset int64) io.Reader { return io.NewSectionReader(warc, offset, warc.Size()-offset) }
-	copyRest := func() error {
-		offset := r.at.offset
-		s.open = func() (io.Reader, error) { return rest(offset), nil }
-		return r.copyStream(s, true)
-	}
-	source := &counter{Reader: rest(r.at.offset), n: r.at.offset}
-	packed := bufio.NewReaderSize(source, int(min(bufferBytes, max(warc.Size(), sniffBytes))))
-	if sniff(packed) != inGzip || r.at.records > 0 {
-		return copyRest()
-	} else if r.at.offset == 0 {
-		if how := r.packingWithin(rest(0)); how != plainWARC && (how != unknown || s.isOptional) {
-			return copyRest()
+func (r *reader) readStored(s stream, stored *io.SectionReader) error {
+	if packingAt(stored) == inGzip && r.at.records == 0 {
+		how := r.packingWithin(restOf(stored, 0))
+		if how == plainWARC || how == plainARC || how == unknown && !s.isOptional {
+			if err := r.readMembers(stored, how == plainARC); err != errNotByRecord {
+				return err
+			}
 		}
 	}
-	for text := bufio.NewReader(nil); ; {
+	offset := r.at.offset
+	s.open = func() (io.Reader, error) { return restOf(stored, offset), nil }
+	return r.copyStream(s, true)
+}
+
+func restOf(stored *io.SectionReader, offset int64) io.Reader {
+	return io.NewSectionReader(stored, offset, stored.Size()-offset)
+}
+
+// errNotByRecord means that what follows the cursor is not one gzip member for each record.
+var errNotByRecord = errors.New("it is not compressed by record")
+
+// readMembers reads one record from each gzip member, and so can go on behind a broken record.
+func (r *reader) readMembers(stored *io.SectionReader, isARC bool) error {
+	_, base, _ := stored.Outer()
+	source := &counter{Reader: restOf(stored, r.at.offset), n: r.at.offset}
+	packed := bufio.NewReaderSize(source, int(min(bufferBytes, max(stored.Size(), sniffBytes))))
+	if sniff(packed) != inGzip {
+		return errNotByRecord
+	}
+	for text := bufio.NewReaderSize(nil, warc.MaxARCLineBytes); ; {
 		if err := r.member.Reset(packed); err != nil {
 			return unlessEOF(err)
 		}
 		r.member.Multistream(false)
 		text.Reset(&counter{Reader: &r.member, count: r.spend})
 		start := r.at
-		e, err := r.foreign.Read(text, io.Discard)
-		if (err == nil || index.IsUnusable(err)) && index.BeginsRecord(text) || err == index.ErrCutShort && start.offset == 0 {
-			r.at = start // It was not compressed record by record.
-			return copyRest()
+		record, e, err := r.readMember(text, isARC)
+		isCut := err == index.ErrCutShort || isARC && err == io.ErrUnexpectedEOF
+		if (err == nil || index.IsUnusable(err)) && (index.BeginsRecord(text) || isARC && sniff(text) == plainARC) || isCut && start.offset == 0 {
+			r.at = start
+			return errNotByRecord
 		}
 		junk, end := io.Copy(io.Discard, text)
 		if end != nil && end != gzip.ErrChecksum {
 			return end
 		} else if err = cmp.Or(end, err); err == nil && junk > 0 {
 			err = index.ErrLength
-		}
-		if err == index.ErrNoRecord {
+		} else if err == index.ErrNoRecord {
 			err = errNoArchive
 		}
 		next := source.n - int64(packed.Buffered())
+		if !record.copied {
+			record = stretch{false, base + start.offset, base + next}
+		}
 		if err == nil {
 			r.at.offset = next
-			err = r.take(stretch{false, base + start.offset, base + next}, e, r.at)
+			err = r.take(record, e, r.at)
 		} else {
 			err = r.report(unlessEOF(err))
 		}
@@ -231,6 +248,33 @@ func (r *reader) readStored(s stream, warc *io.SectionReader) error {
 			return err
 		}
 	}
+}
+
+// readMember copies a record of ARC, and leaves one of WARC where it is.
+func (r *reader) readMember(text *bufio.Reader, isARC bool) (stretch, *index.Entry, error) {
+	if !isARC {
+		e, err := r.foreign.Read(text, io.Discard)
+		return stretch{}, e, err
+	}
+	converted, err := r.nextARC(text)
+	if err != nil {
+		return stretch{}, nil, err
+	}
+	return r.copyRecord(converted)
+}
+
+// addedHeaderBytes is about what an ARC record grows by as it is converted. That counts as unpacking.
+const addedHeaderBytes = 200
+
+// nextARC returns the next record of an ARC as one of WARC.
+func (r *reader) nextARC(arc *bufio.Reader) (*bufio.Reader, error) {
+	record, err := warc.NextARC(arc)
+	if err != nil {
+		return nil, err
+	}
+	r.converted.Reset(record)
+	r.hasConverted = true
+	return &r.converted, r.spend(addedHeaderBytes)
 }
 
 // packingWithin returns that of what a gzip unpacks to.

@@ -11,15 +11,14 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/klauspost/compress/gzip"
+
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/archive/warc"
 )
 
 // maxLayers of packing may lie around a record. A gzipped WARC in a WACZ in a gzipped tar has four.
 const maxLayers = 5
-
-// addedHeaderBytes is about what an ARC record grows by as it is converted. That counts as unpacking.
-const addedHeaderBytes = 200
 
 var (
 	errTooDeep   = errors.New("it lies too deep within other packed files")
@@ -130,7 +129,9 @@ func (c *copier) copyTar(s stream, content io.Reader) error {
 		c.within = s.name
 		header, err := nextMember(members)
 		if err == io.EOF { // The checksum of a layer around it comes last.
-			_, err = io.Copy(io.Discard, source)
+			if _, err = io.Copy(io.Discard, source); err == gzip.ErrHeader { // Some programs fill the last block of a .tar.gz with zeros.
+				return nil
+			}
 			return err
 		} else if err != nil {
 			return err
@@ -216,12 +217,10 @@ func (c *copier) copyWARC(content io.Reader) error {
 }
 
 func (c *copier) copyARC(content io.Reader) error {
-	arc, text := bufio.NewReaderSize(&counter{Reader: content}, warc.MaxARCLineBytes), bufio.NewReader(nil)
-	for {
-		record, err := warc.NextARC(arc)
-		if err = cmp.Or(err, c.spend(addedHeaderBytes)); err == nil {
-			text.Reset(record)
-			c.hasConverted, err = true, c.copyNext(text, nil)
+	for arc := bufio.NewReaderSize(&counter{Reader: content}, warc.MaxARCLineBytes); ; {
+		text, err := c.nextARC(arc)
+		if err == nil {
+			err = c.copyNext(text, nil)
 		}
 		if err != nil {
 			return unlessEOF(err)
