@@ -27,7 +27,7 @@ func OwnObject(file *wire.SealedFile) string {
 	return file.Object + ".own.warc.gz"
 }
 
-func spareLayout(file *wire.SealedFile) string { return file.Layout.Spans.Object + ".twin" }
+func layoutCopy(file *wire.SealedFile) string { return file.Layout.Spans.Object + ".twin" }
 
 // Objects returns those from which a file is read. Its index is not among them.
 func Objects(ctx context.Context, s store.Store, file *wire.SealedFile) ([]string, error) {
@@ -40,14 +40,14 @@ func Objects(ctx context.Context, s store.Store, file *wire.SealedFile) ([]strin
 		names = append(names, span.Ref.Object)
 	}
 	slices.Sort(names)
-	return append(slices.Compact(names), file.Layout.Spans.Object, spareLayout(file)), err
+	return append(slices.Compact(names), file.Layout.Spans.Object, layoutCopy(file)), err
 }
 
 // Spans returns where all of a file's records lie, in order.
 func Spans(ctx context.Context, s store.Store, file *wire.SealedFile) ([]*wire.Span, error) {
 	list := &wire.LogEntry{Spans: pack.Split(file.Object, file.HeaderBytes, file.Length, file.Crcs)}
 	if file.Layout != nil {
-		if err := readEither(ctx, s, file.Layout.Spans, spareLayout(file), list); err != nil {
+		if err := readEither(ctx, s, file.Layout.Spans, layoutCopy(file), list); err != nil {
 			return nil, err
 		}
 	}
@@ -58,10 +58,10 @@ func Spans(ctx context.Context, s store.Store, file *wire.SealedFile) ([]*wire.S
 }
 
 // readEither reads a message that is stored twice, the second time as a whole object.
-func readEither(ctx context.Context, s store.Store, ref *wire.Ref, spare string, into proto.Message) error {
+func readEither(ctx context.Context, s store.Store, ref *wire.Ref, secondCopy string, into proto.Message) error {
 	data, err := pack.Read(ctx, s, ref)
 	if isDamage(err) {
-		data, err = pack.Read(ctx, s, &wire.Ref{Object: spare, Length: ref.Length, Crc: ref.Crc})
+		data, err = pack.Read(ctx, s, &wire.Ref{Object: secondCopy, Length: ref.Length, Crc: ref.Crc})
 	}
 	if err != nil {
 		return err
@@ -129,7 +129,7 @@ func storeLayout(ctx context.Context, s store.Store, file *wire.SealedFile, from
 	if err := w.Upload(ctx, s); err != nil {
 		return err
 	}
-	return store.Write(ctx, s, spareLayout(file), list)
+	return store.Write(ctx, s, layoutCopy(file), list)
 }
 
 func inExtent(span *wire.Span) bool {

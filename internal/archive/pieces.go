@@ -53,7 +53,7 @@ func (read PieceReader) message(p Piece, into proto.Message) error {
 	return err
 }
 
-func spareOf(ref *wire.Ref, name string) Piece {
+func copyOf(ref *wire.Ref, name string) Piece {
 	return Piece{Ref: &wire.Ref{Object: name, Length: ref.Length, Crc: ref.Crc}, Twin: ref}
 }
 
@@ -95,7 +95,7 @@ func Walk(files []*wire.SealedFile, read PieceReader, wanted func(Item) (bool, e
 		isWanted, err := wanted(it)
 		if isWanted && err == nil && it[0].Parts != nil {
 			var list wire.Volume
-			if err = unlessDamage(read.message(spareOf(it[0].Parts, spareParts(it[0])), &list)); err == nil {
+			if err = unlessDamage(read.message(copyOf(it[0].Parts, partsCopy(it[0])), &list)); err == nil {
 				err = Walk(list.Parts, read, wanted, visit)
 			}
 		}
@@ -138,14 +138,14 @@ func eachPiece(file *wire.SealedFile, read PieceReader, add func(Piece)) error {
 	}
 	if file.Parts != nil {
 		add(Piece{Ref: file.Parts})
-		add(spareOf(file.Parts, spareParts(file)))
+		add(copyOf(file.Parts, partsCopy(file)))
 	}
 	list := &wire.LogEntry{Spans: pack.Split(file.Object, file.HeaderBytes, file.Length, file.Crcs)}
 	if file.Layout != nil {
-		spare := spareOf(file.Layout.Spans, spareLayout(file))
-		add(spare)
-		add(Piece{Ref: file.Layout.Spans, Twin: spare.Ref})
-		if err := unlessDamage(read.message(spare, list)); err != nil {
+		secondCopy := copyOf(file.Layout.Spans, layoutCopy(file))
+		add(secondCopy)
+		add(Piece{Ref: file.Layout.Spans, Twin: secondCopy.Ref})
+		if err := unlessDamage(read.message(secondCopy, list)); err != nil {
 			return err
 		}
 	}

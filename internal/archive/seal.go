@@ -154,7 +154,7 @@ func (s Sealer) writeFile(ctx context.Context, job *wire.Job, spans []*wire.Span
 func (s Sealer) Discard(ctx context.Context, file *wire.SealedFile) (err error) {
 	names := []string{OwnObject(file)}
 	if file.Layout != nil {
-		names = append(names, file.Layout.Spans.Object, spareLayout(file))
+		names = append(names, file.Layout.Spans.Object, layoutCopy(file))
 	}
 	if file.Index != nil {
 		names = append(names, index.Objects(file.Index)...)

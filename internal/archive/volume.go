@@ -67,7 +67,7 @@ func (s Sealer) writeVolume(ctx context.Context, job *wire.Job, indexed bool) (*
 	}
 	w := index.NewWriter(ctx, s.Store, volume.Object, s.Compute)
 	volume.Parts = w.Section(list)
-	if err := store.Write(ctx, s.Store, spareParts(volume), list); err != nil {
+	if err := store.Write(ctx, s.Store, partsCopy(volume), list); err != nil {
 		return nil, err
 	}
 	if !indexed {
@@ -91,12 +91,12 @@ func (s Sealer) writeVolume(ctx context.Context, job *wire.Job, indexed bool) (*
 	return volume, err
 }
 
-// spareParts names a second copy of a volume's list, without which none of its files could be found.
-func spareParts(volume *wire.SealedFile) string { return volume.Object + ".parts" }
+// partsCopy names a second copy of a volume's list, without which none of its files could be found.
+func partsCopy(volume *wire.SealedFile) string { return volume.Object + ".parts" }
 
 func readParts(ctx context.Context, s store.Store, volume *wire.SealedFile) ([]*wire.SealedFile, error) {
 	var list wire.Volume
-	err := readEither(ctx, s, volume.Parts, spareParts(volume), &list)
+	err := readEither(ctx, s, volume.Parts, partsCopy(volume), &list)
 	return list.Parts, err
 }
 

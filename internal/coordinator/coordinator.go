@@ -35,8 +35,8 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/server"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/backup"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
-	"github.com/harborlight/fairshare/internal/ledger/witness"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/web/fetch"
@@ -79,8 +79,8 @@ type Parts struct {
 	Identity func() string
 	// HandOver asks the coordinator at an address of Names to lead. It may be nil.
 	HandOver func(ctx context.Context, address string)
-	// Convening is as in witness.Config.
-	Convening func() witness.Convening
+	// Bootstrapping is as in backup.Config.
+	Bootstrapping func() backup.Bootstrapping
 	// TriedOpening is its Tried.
 	TriedOpening func()
 	Log          *slog.Logger
@@ -98,7 +98,7 @@ type Coordinator struct {
 	server    *server.Server
 	catalog   catalog.Catalog
 	marks     *store.Marks
-	witness   atomic.Pointer[witness.Witness] // set by Run
+	backup    atomic.Pointer[backup.Backup] // set by Run
 
 	mayBeOnCopy atomic.Bool // see samestore.go
 }
@@ -146,7 +146,7 @@ func (c *Coordinator) NewPublic() *public.Server {
 // Register serves the calls of other nodes.
 func (c *Coordinator) Register(services grpc.ServiceRegistrar) {
 	rpc.RegisterLedgerServer(services, ledgerService{c})
-	rpc.RegisterWitnessServer(services, witnessService{c})
+	rpc.RegisterWitnessServer(services, backupService{c})
 	rpc.RegisterCourierServer(services, courier.Service{Dialer: c.parts.Dialer})
 	rpc.RegisterLeaderServer(services, c.leader)
 	rpc.RegisterLeaderRelay(services, leaderRelay{c: c})
@@ -156,7 +156,7 @@ func (c *Coordinator) Register(services grpc.ServiceRegistrar) {
 // proves unreadable, or it fails with kv.ErrSuperseded. It may be called once.
 func (c *Coordinator) Run(ctx context.Context, data kv.KV, isLeader func() bool) error {
 	loops, ctx := errgroup.WithContext(ctx)
-	loops.Go(func() error { return c.ledger.Run(ctx, c.witnessed(data)) })
+	loops.Go(func() error { return c.ledger.Run(ctx, c.backedUp(data)) })
 	loops.Go(func() error { return c.leader.Run(ctx, isLeader) })
 	loops.Go(func() error { return c.followStandings(ctx) })
 	loops.Go(func() error { return c.followCapacity(ctx) })

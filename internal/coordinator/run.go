@@ -20,9 +20,9 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/public"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
+	"github.com/harborlight/fairshare/internal/ledger/backup"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/member"
-	"github.com/harborlight/fairshare/internal/ledger/witness"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/strict"
 	"github.com/harborlight/fairshare/internal/sys/wait"
@@ -126,8 +126,8 @@ func Run(ctx context.Context, cfg Config) error {
 	identity.Store(new(""))
 	var joined atomic.Pointer[member.Member] // set before the coordinator can lead
 	c := New(Parts{
-		HandOver:  func(ctx context.Context, to string) { joined.Load().HandOver(ctx, names(cfg)[to]) },
-		Convening: func() witness.Convening { return joined.Load().Convening() }, LedgerStore: ledgerStore,
+		HandOver:      func(ctx context.Context, to string) { joined.Load().HandOver(ctx, names(cfg)[to]) },
+		Bootstrapping: func() backup.Bootstrapping { return joined.Load().Bootstrapping() }, LedgerStore: ledgerStore,
 		TriedOpening: func() { joined.Load().TriedOpening() },
 		Fixity:       fixity.Options{Period: cfg.FixityPeriod, Replica: replica},
 		Address:      address, Names: names(cfg), Store: objects, Network: pool, Poller: poller, MaxRunning: cfg.MaxRunning, MaxWidth: cfg.MaxWidth, WarmRate: cfg.WarmRate,
@@ -248,7 +248,7 @@ func runOnMember(ctx context.Context, cfg Config, c *Coordinator, identity *atom
 	m, err := member.Start(ctx, member.Config{
 		Name: cfg.Name, Dir: cfg.Dir, Listen: cfg.Listen, Advertise: cfg.Advertise,
 		Peers: cfg.Peers, Replaces: cfg.Replaces, Secret: cfg.Secret, Store: c.parts.LedgerStore, Log: cfg.Log, Restart: cfg.Restart, Advice: cfg.Advice,
-		TakeOver: takeOver(cfg, c.parts.Store), Witnessed: true,
+		TakeOver: takeOver(cfg, c.parts.Store), BackedUp: true,
 	})
 	if err != nil {
 		return fmt.Errorf("join the ledger: %w", err)

@@ -109,7 +109,7 @@ func (c *Coordinator) compareStoresFor(ctx context.Context, patience time.Durati
 
 // isOverridden reports whether the operator has told these coordinators to go on without most others. Nothing may then wait for a majority.
 func (c *Coordinator) isOverridden() bool {
-	return c.witness.Load() != nil && c.parts.Convening != nil && c.parts.Convening().Overridden
+	return c.backup.Load() != nil && c.parts.Bootstrapping != nil && c.parts.Bootstrapping().Overridden
 }
 
 // awaitShared returns nil once the store is known to be that of the others.

@@ -234,7 +234,7 @@ func (c *cluster) newWorker(p *process, server *rpctest.Server) (run func() erro
 			return err
 		}
 		defer fetcher.Close()
-		network := witness{c.net.From(p.id), c, p.node}
+		network := observer{c.net.From(p.id), c, p.node}
 		succession := worker.Succession{Dead: p.predecessor, Note: func(lease string) { p.lease.Store(lease) }}
 		w, err := worker.New(cfg, worker.Parts{Store: objects, MayBeCopy: mayBeCopy, Network: network, Server: server, Fetcher: fetcher, Succession: succession, Nap: nap})
 		if err == nil {

@@ -62,7 +62,7 @@ func TestCollectionsStayRightThroughCrashesRestoresAndLostTables(t *testing.T) {
 				oldDisk = n.kv.Disk()
 			case 2:
 				n.kills["c0"]()
-				n.kv.Convene(pick(d, emptyDisk(), oldDisk))
+				n.kv.Bootstrap(pick(d, emptyDisk(), oldDisk))
 				n.restart("c0")
 			case 3:
 				for _, object := range n.store.Objects() {

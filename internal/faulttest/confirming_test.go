@@ -101,7 +101,7 @@ func TestThePublicIsNotShownAPublicationThatTheStoreLacks(t *testing.T) {
 		private, public := p.api.Handler(prometheus.NewRegistry()), p.newPublic()
 		statusOf(private, "POST /v1/collections", `{"name": "news"}`)
 		r.troubled = append(r.troubled, interval{r.now(), never})
-		defer r.impose(failWitness())()
+		defer r.impose(failBackup())()
 		statusOf(private, "PATCH /v1/collections/news", `{"access": "public"}`)
 		for path, want := range map[string]int{"/": 503, "/" + api.OperatorTenant + "/news/cdx?url=a.test": 503, "/museum/news/cdx?url=a.test": 404} {
 			if got := statusOf(public, "GET "+path, ""); got != want {

@@ -68,7 +68,7 @@ func TestNoPageIsSavedToAStoreThatTheCoordinatorsHaveLeft(t *testing.T) {
 			old.Store(copied)
 			full.Store(r.seed%2 == 1)
 			r.sleep(d.between(0, 2*second))
-			r.kv.Convene(r.kv.Disk())
+			r.kv.Bootstrap(r.kv.Disk())
 			lift()
 			for _, node := range moved {
 				r.start(node)

@@ -7,7 +7,7 @@ import (
 	"github.com/harborlight/fairshare/internal/sys/long"
 )
 
-// The crawl has no delay of its own, so it goes on although the store has witnessed no living worker's lease.
+// The crawl has no delay of its own, so it goes on although the backup has no living worker's lease.
 func TestACrawlDelayIsNoReasonToWaitForTheStore(t *testing.T) {
 	long.AndWithRace(t)
 	const delay = 5 * second
@@ -17,8 +17,8 @@ func TestACrawlDelayIsNoReasonToWaitForTheStore(t *testing.T) {
 	}
 	forSeeds(t, 2, manyPages, func(r *run, d *dice) {
 		r.sleep(12 * second)
-		r.during("the workers restart while the store witnesses nothing", func() {
-			defer r.impose(failWitness())()
+		r.during("the workers restart while the store backs up nothing", func() {
+			defer r.impose(failBackup())()
 			r.crash(d, r.workers...)
 			r.sleep(20 * second)
 			before := len(r.web.requests())

@@ -13,22 +13,22 @@ import (
 
 // A mishap strikes a worker just as it is given a Retry-After.
 type mishap struct {
-	cut  func(r *run, witness string) condition // lasts for cutTime
-	mute bool                                   // meanwhile it can tell nobody at all
-	then func(r *run, d *dice, witness string)  // may be nil
+	cut  func(r *run, informed string) condition // lasts for cutTime
+	mute bool                                    // meanwhile it can tell nobody at all
+	then func(r *run, d *dice, informed string)  // may be nil
 }
 
 // cutTime outlasts a loan and a lease.
 const cutTime = 5 * second
 
 func mishaps() map[string]mishap {
-	fromHolderAndLeader := func(r *run, witness string) condition {
+	fromHolderAndLeader := func(r *run, informed string) condition {
 		leader := r.leading()[0]
-		return dropCalls(func(from, to, _ string) bool { return from == witness && (isWorker(to) || to == leader) }, true)
+		return dropCalls(func(from, to, _ string) bool { return from == informed && (isWorker(to) || to == leader) }, true)
 	}
-	fromHolderAndGate := func(_ *run, witness string) condition {
+	fromHolderAndGate := func(_ *run, informed string) condition {
 		return dropCalls(func(from, to, method string) bool {
-			return from == witness && (isWorker(to) || strings.HasPrefix(method, "/"+rpc.Leader_ServiceDesc.ServiceName))
+			return from == informed && (isWorker(to) || strings.HasPrefix(method, "/"+rpc.Leader_ServiceDesc.ServiceName))
 		}, true)
 	}
 	return map[string]mishap{
@@ -36,14 +36,14 @@ func mishaps() map[string]mishap {
 			return dropCalls(func(from, to, _ string) bool { return isWorker(from) && isWorker(to) }, true)
 		}},
 		"it reaches only followers": {cut: fromHolderAndLeader},
-		"it is cut off until its lease has ended": {mute: true, cut: func(_ *run, witness string) condition {
-			return dropCalls(func(from, to, _ string) bool { return from == witness || to == witness }, true)
+		"it is cut off until its lease has ended": {mute: true, cut: func(_ *run, informed string) condition {
+			return dropCalls(func(from, to, _ string) bool { return from == informed || to == informed }, true)
 		}},
-		"it dies, and so does the leader": {cut: fromHolderAndGate, then: func(r *run, d *dice, witness string) {
+		"it dies, and so does the leader": {cut: fromHolderAndGate, then: func(r *run, d *dice, informed string) {
 			r.sleep(10 * ms) // the time of one message
-			r.process(witness).kill()
+			r.process(informed).kill()
 			r.sleep(200 * ms)
-			r.crash(d, witness, r.leading()[0])
+			r.crash(d, informed, r.leading()[0])
 		}},
 	}
 }

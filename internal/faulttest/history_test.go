@@ -102,24 +102,24 @@ func (h *history) wasAcceptedLocked(lease string, commit *wire.Commit) bool {
 	return slices.ContainsFunc(h.objects[commit.Crawl], func(op *porcupine.Operation) bool { return op.Input == earlier })
 }
 
-// A witness is a worker's network, which tells the history what passes.
-type witness struct {
+// An observer is a worker's network, which tells the history what passes.
+type observer struct {
 	rpc.Network
 	c    *cluster
 	node string
 }
 
-type witnessedConn struct {
+type observedConn struct {
 	grpc.ClientConnInterface
-	witness
+	observer
 	address string
 }
 
-func (w witness) Conn(address string) grpc.ClientConnInterface {
-	return witnessedConn{w.Network.Conn(address), w, address}
+func (w observer) Conn(address string) grpc.ClientConnInterface {
+	return observedConn{w.Network.Conn(address), w, address}
 }
 
-func (w witnessedConn) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+func (w observedConn) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
 	h, call, sent := w.c.history, w.c.history.tick(), w.c.now()
 	err := w.ClientConnInterface.Invoke(ctx, method, request, reply, options...)
 	switch request := request.(type) {
@@ -155,7 +155,7 @@ func (w witnessedConn) Invoke(ctx context.Context, method string, request, reply
 	return err
 }
 
-func (w witness) committed(request *wire.CommitRequest, reply *wire.CommitReply, call int64, doubted bool, err error) {
+func (w observer) committed(request *wire.CommitRequest, reply *wire.CommitReply, call int64, doubted bool, err error) {
 	for i, commit := range request.Commits {
 		var result *wire.CommitResult
 		if err == nil {
@@ -170,7 +170,7 @@ func (w witness) committed(request *wire.CommitRequest, reply *wire.CommitReply,
 	}
 }
 
-func (w witness) renewed(lease string, reply *wire.RenewReply, call int64, sent time.Duration) {
+func (w observer) renewed(lease string, reply *wire.RenewReply, call int64, sent time.Duration) {
 	h := w.c.history
 	if !reply.Expired {
 		h.observe(lease, call, signOfLife{until: sent + time.Duration(reply.TtlMs)*ms})
@@ -193,10 +193,10 @@ type state struct {
 	holder   string // empty while it is not known
 	released bool   // under this token
 	at       position
-	shown    position // the last that the store has witnessed
+	shown    position // the last that the backup has
 	pinned   int64    // the last token at that position, if the head has moved on from it
 
-	shownToken int64 // the last that the store has witnessed
+	shownToken int64 // the last that the backup has
 	spent      int64 // the highest token of earlier epochs, which may have been lost
 	read       int64 // the highest that a user has read
 
@@ -236,7 +236,7 @@ func (s state) heldBy(lease string, token int64) (state, bool) {
 	return s, ok
 }
 
-// A progressRead must show exactly the position that was last witnessed.
+// A progressRead must show exactly the position that was last backed up.
 type progressRead struct{ progress crawl.Progress }
 
 func (e progressRead) apply(s state) []state { return provided(e.progress == s.shown.progress, s) }
@@ -252,13 +252,13 @@ func (e headWrite) apply(s state) []state {
 	return provided(e.at == s.at, s)
 }
 
-// A witnessing is the ledger's note that the store holds an earlier headWrite.
-type witnessing struct {
+// A backupStep is the ledger's note that the store holds an earlier headWrite.
+type backupStep struct {
 	at            position
 	pinned, token int64
 }
 
-func (e witnessing) apply(s state) []state {
+func (e backupStep) apply(s state) []state {
 	rises := e.at.sequence > s.shown.sequence || e.at == s.shown
 	keepsToken := e.token >= s.shownToken
 	s.shown, s.pinned = e.at, e.pinned
@@ -266,7 +266,7 @@ func (e witnessing) apply(s state) []state {
 	return provided(rises && keepsToken, s)
 }
 
-// A reopening is the start of an epoch, which may have lost whatever was not witnessed.
+// A reopening is the start of an epoch, which may have lost whatever was not backed up.
 type reopening struct {
 	at     position
 	token  int64
@@ -281,7 +281,7 @@ func (e reopening) apply(s state) []state {
 	return provided(keeps && e.token >= max(s.shownToken, s.read), s)
 }
 
-// A tokenRead shows the witnessed token. Before any commit is witnessed, it shows the
+// A tokenRead shows the backed-up token. Before any commit is backed up, it shows the
 // present one, unless that would run ahead of the progress that is shown. No later epoch may go back behind it.
 type tokenRead struct{ token int64 }
 

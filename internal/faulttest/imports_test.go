@@ -131,7 +131,7 @@ func TestAnImportHasEveryCaptureOnceThroughCrashesAndABrokenFileCostsNoOther(t *
 			}
 			if n.restart("w0"); crashes == 3 {
 				n.kills["c0"]()
-				n.kv.Convene(oldDisk)
+				n.kv.Bootstrap(oldDisk)
 				n.restart("c0")
 			}
 		}

@@ -186,8 +186,8 @@ func TestARepeatedImportPassesOverWhatKeepDaysHasCutFromAFileThatItHas(t *testin
 	})
 }
 
-func TestAListThatIsImportedAgainBeforeACancelIsWitnessedAddsEachCaptureOnce(t *testing.T) {
-	for _, witnessed := range []int64{0, 2} {
+func TestAListThatIsImportedAgainBeforeACancelIsBackedUpAddsEachCaptureOnce(t *testing.T) {
+	for _, backedUp := range []int64{0, 2} {
 		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 			files := map[string]string{}
 			for i := range 10 {
@@ -197,7 +197,7 @@ func TestAListThatIsImportedAgainBeforeACancelIsWitnessedAddsEachCaptureOnce(t *
 			first := n.importList(o, `, "delay_ms": 2000`)
 			n.await("it is under way", func() bool {
 				n.call("GET /v1/imports/"+first.ID, "", &first)
-				return first.State == crawl.Running && first.Progress.Saved >= witnessed
+				return first.State == crawl.Running && first.Progress.Saved >= backedUp
 			})
 			n.refused.Store(new("ledger/"))
 			n.await("it has more files", func() (has bool) { n.edit(func() { has = o.asked["/6"] > 0 }); return has })

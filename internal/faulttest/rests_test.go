@@ -31,7 +31,7 @@ func TestARestHoldsWhenOldDisksLackTheLeaseThatMadeIt(t *testing.T) {
 			}
 			r.sleep(20 * second) // The crawl is accepted, and has no holder.
 			disk := r.kv.Disk()
-			defer r.impose(failWitness())()
+			defer r.impose(failBackup())()
 			for _, node := range r.workers {
 				r.start(node)
 			}
@@ -41,7 +41,7 @@ func TestARestHoldsWhenOldDisksLackTheLeaseThatMadeIt(t *testing.T) {
 				r.process(node).kill()
 			}
 			r.sleep(timing.LeaseTTL)
-			r.kv.Convene(disk)
+			r.kv.Bootstrap(disk)
 			lift()
 			for _, node := range r.nodes() {
 				r.start(node)
@@ -61,8 +61,8 @@ func TestTimidCrawlsStartInTimeBesideWorkersThatJoinedWhileTheStoreIsAway(t *tes
 	const arrival = 30 * second
 	forSeeds(t, 4, timidCrawl(arrival, 5*second), func(r *run, d *dice) {
 		r.sleep(5 * second)
-		r.during("all workers but one restart while the store witnesses nothing", func() {
-			defer r.impose(failWitness())()
+		r.during("all workers but one restart while the store backs up nothing", func() {
+			defer r.impose(failBackup())()
 			r.crash(d, slices.Clone(r.workers[1:])...)
 			r.sleep(arrival + 5*second - r.now())
 		})

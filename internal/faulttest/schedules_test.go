@@ -65,7 +65,7 @@ func (r *run) wantLastRunMade(id string) {
 	}
 }
 
-// Three batches of runs are due at once. Just then the leader dies, or has a rival, or the ledger loses what the store has not witnessed.
+// Three batches of runs are due at once. Just then the leader dies, or has a rival, or the ledger loses what the backup lacks.
 // In a third of the seeds, the leader is often not told that its writes have landed.
 func TestEachRunIsMadeOnceWhateverStrikesWhenItIsDue(t *testing.T) {
 	forSeeds(t, seeds(t)/2, noUsers, func(r *run, d *dice) {
@@ -79,7 +79,7 @@ func TestEachRunIsMadeOnceWhateverStrikesWhenItIsDue(t *testing.T) {
 			r.sleep(time.Minute - r.now() - second)
 			r.during("the runs are due", func() {
 				if r.seed%3 == 0 {
-					defer r.impose(failWitness())()
+					defer r.impose(failBackup())()
 					r.swapDisks(own, r.coordinators)
 					return
 				}

@@ -113,12 +113,12 @@ func TestCrawlsStartInTimeBesideAWorkerThatReachesNoSite(t *testing.T) {
 	})
 }
 
-func TestCrawlsStartInTimeWhileCoordinatorsConveneWithASlowStore(t *testing.T) {
-	conveneWithSlowStore(t, 500*ms, func(r *run) { r.judgeStarts(2 * second) })
+func TestCrawlsStartInTimeWhileCoordinatorsBootstrapWithASlowStore(t *testing.T) {
+	bootstrapWithSlowStore(t, 500*ms, func(r *run) { r.judgeStarts(2 * second) })
 }
 
-func TestCrawlsStartInTimeWhileCoordinatorsConveneWithAVerySlowStore(t *testing.T) {
-	conveneWithSlowStore(t, 1500*ms, func(r *run) {
+func TestCrawlsStartInTimeWhileCoordinatorsBootstrapWithAVerySlowStore(t *testing.T) {
+	bootstrapWithSlowStore(t, 1500*ms, func(r *run) {
 		var breach error
 		log, u := r.web.requests(), r.users[1]
 		if start := log[slices.IndexFunc(log, func(q request) bool { return q.site == u.site })].start - u.arrival; start > 2*second {
@@ -128,8 +128,8 @@ func TestCrawlsStartInTimeWhileCoordinatorsConveneWithAVerySlowStore(t *testing.
 	})
 }
 
-// conveneWithSlowStore has a crawl arrive as the coordinators restart. Opening an epoch takes several calls to the store, one after another.
-func conveneWithSlowStore(t *testing.T, delay time.Duration, judge func(*run)) {
+// bootstrapWithSlowStore has a crawl arrive as the coordinators restart. Opening an epoch takes several calls to the store, one after another.
+func bootstrapWithSlowStore(t *testing.T, delay time.Duration, judge func(*run)) {
 	forSeeds(t, 1, arriveAt(2, 10*second+ms, 10*second+100*ms), func(r *run, _ *dice) {
 		r.sleep(10 * second)
 		r.during("the coordinators restart while the store is slow", func() {
@@ -137,7 +137,7 @@ func conveneWithSlowStore(t *testing.T, delay time.Duration, judge func(*run)) {
 			for _, node := range r.coordinators {
 				r.process(node).kill()
 			}
-			r.kv.Convene(r.kv.Disk())
+			r.kv.Bootstrap(r.kv.Disk())
 			for _, node := range r.coordinators {
 				r.start(node)
 			}
@@ -148,7 +148,7 @@ func conveneWithSlowStore(t *testing.T, delay time.Duration, judge func(*run)) {
 }
 
 // Each call needs several requests, by which its gateway proves to be the cluster's, and so most tries fail.
-func TestCrawlsStartInTimeWhileCoordinatorsConveneWithAStoreThatFailsAThirdOfRequests(t *testing.T) {
+func TestCrawlsStartInTimeWhileCoordinatorsBootstrapWithAStoreThatFailsAThirdOfRequests(t *testing.T) {
 	const restartAt = 60 * second
 	fails := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("X-Amz-Request-Id", "1")
@@ -171,7 +171,7 @@ func TestCrawlsStartInTimeWhileCoordinatorsConveneWithAStoreThatFailsAThirdOfReq
 			for _, node := range r.coordinators {
 				r.process(node).kill()
 			}
-			r.kv.Convene(r.kv.Disk())
+			r.kv.Bootstrap(r.kv.Disk())
 			for _, node := range r.coordinators {
 				r.start(node)
 			}
@@ -189,7 +189,7 @@ func TestCrawlsStartInTimeWhenAWorkerIsLostWhileCoordinatorsRestart(t *testing.T
 			for _, node := range append(slices.Clone(r.coordinators), r.workers[0]) {
 				r.process(node).kill()
 			}
-			r.kv.Convene(r.kv.Disk())
+			r.kv.Bootstrap(r.kv.Disk())
 			for _, node := range r.coordinators {
 				r.start(node)
 			}

@@ -42,7 +42,7 @@ func TestOldDisksGiveAwayNoHostThatAStarvedWorkerIsAsking(t *testing.T) {
 			unblock := r.impose(dropCalls(func(_, _, method string) bool { return method == rpc.Leader_Gate_FullMethodName }, true))
 			r.sleep(copied - r.now())
 			disk := r.kv.Disk()
-			mendStore := r.impose(failWitness())
+			mendStore := r.impose(failBackup())
 			unblock()
 			r.sleep(stopped - r.now())
 			holder := r.holderOf(r.users[0])
@@ -52,7 +52,7 @@ func TestOldDisksGiveAwayNoHostThatAStarvedWorkerIsAsking(t *testing.T) {
 				r.process(node).kill()
 			}
 			r.sleep(timing.LeaseTTL)
-			r.kv.Convene(disk)
+			r.kv.Bootstrap(disk)
 			lift()
 			mendStore()
 			for _, node := range r.coordinators {

@@ -33,7 +33,7 @@ func (n *newsroom) noteLedger() (takeBack func()) {
 			check(store.Write(n.ctx, n.store, name, data))
 		}
 		n.noSnapshots.Store(false)
-		n.kv.Convene(disk)
+		n.kv.Bootstrap(disk)
 		n.restart("c0")
 		n.restart("w0")
 	}

@@ -34,8 +34,8 @@ type condition struct {
 	// It then says whether the call got out first.
 	step func(p *process, step string) (sent bool)
 
-	lifted   func()
-	convened func(group uint64) // the ledger has a new raft group
+	lifted       func()
+	bootstrapped func(group uint64) // the ledger has a new raft group
 }
 
 // The steps that are not methods of a node.

@@ -138,7 +138,7 @@ func TestEveryReceiverGetsEveryChangeOfStateAndOnlyItsOwnFailureDelaysIt(t *test
 	})
 }
 
-// Crawls finish while the store witnesses nothing, and then finish again on a ledger that has lost that.
+// Crawls finish while the store backs up nothing, and then finish again on a ledger that has lost that.
 func TestNoReceiverHearsOfAChangeThatARestoreUndoes(t *testing.T) {
 	onlyWatch := func(r *run) {
 		for _, u := range r.users {
@@ -150,7 +150,7 @@ func TestNoReceiverHearsOfAChangeThatARestoreUndoes(t *testing.T) {
 		r.sleep(2 * second)
 		for range 2 {
 			r.during("the coordinators return on other disks", func() {
-				defer r.impose(failWitness())()
+				defer r.impose(failBackup())()
 				r.swapDisks(d, r.coordinators)
 			})
 			r.sleep(5 * second)

@@ -23,7 +23,7 @@ const (
 //
 // It costs nothing until it is crowded, that is, until its hosts together could exceed the
 // initial bound. Then all of them are given out by tickets, and each ticket also needs one of
-// the address's connections. Hosts wait for those in line (guest.go).
+// the address's connections. Hosts wait for those in line (claimant.go).
 // While several tenants are there, none is given more than the largestPart,
 // since there is no telling for how long it will keep them. And trouble that only one of them meets narrows
 // only its own part, since anyone can point a name at an address, and make its own sites fail.
@@ -44,17 +44,17 @@ type address struct {
 	quick     quickUse
 	exclusive []*host // those that are granted exclusively
 
-	fairQueue[guest]
-	guests        map[string]*guest // by crawl
-	stayers       []*guest          // those whose requests have lately overstayed
-	favoured      *guest            // see favour
+	fairQueue[claimant]
+	claimants     map[string]*claimant // by crawl
+	stayers       []*claimant          // those whose requests have lately overstayed
+	favoured      *claimant            // see favour
 	favouredUntil instant
 	meanHeld      time.Duration // for how long an embed lately held a connection
 
 	serving      int // hosts that have answered well since they were last overloaded
 	refusals     int // hosts that have been overloaded since refusalsFrom
 	refusalsFrom instant
-	refused      *team[guest] // that has all of them, if one has
+	refused      *team[claimant] // that has all of them, if one has
 	lately       turnMix
 }
 
@@ -69,12 +69,12 @@ func (m *turnMix) addTurn() {
 // A location is a host's place at its address.
 type location struct {
 	address   *address
-	tenant    *team[guest] // that was the last to ask for it
-	parts     []part       // of occupied
+	tenant    *team[claimant] // that was the last to ask for it
+	parts     []part          // of occupied
 	inWidest  place[host]
 	inLine    place[host]
-	awaitedBy *guest // in whose line it is
-	passed    bool   // it has just left the line, with a connection
+	awaitedBy *claimant // in whose line it is
+	passed    bool      // it has just left the line, with a connection
 
 	asked, occupied int      // as counted at the address
 	quick           quickUse // likewise
@@ -86,7 +86,7 @@ type location struct {
 
 // A part is the connections of a host that count to one tenant at its address.
 type part struct {
-	tenant      *team[guest]
+	tenant      *team[claimant]
 	connections int
 }
 

@@ -323,7 +323,7 @@ func TestAReadersWordRunsOutThoughAnotherRenewsTheDelay(t *testing.T) {
 	}
 }
 
-func TestACrawlDelayRunsOutThoughTheCoordinatorsKeepConvening(t *testing.T) {
+func TestACrawlDelayRunsOutThoughTheCoordinatorsKeepBootstrapping(t *testing.T) {
 	r := newRig()
 	r.read(time.Minute, "c")
 	notes := map[string]*wire.HostNote{}

@@ -11,13 +11,13 @@ import (
 
 // A claim is the gate's view of one table's interest in one host.
 type claim struct {
-	table *remoteTable
-	host  *host
-	name  string // of the host, as its table spells it
-	kin   *kin
-	guest *guest                        // nil until it has met a crowd at its host's address
-	place place[claim]                  // among its host's resting claims
-	asks  [len(boldness{})]place[claim] // in its host's
+	table    *remoteTable
+	host     *host
+	name     string // of the host, as its table spells it
+	group    *group
+	claimant *claimant                     // nil until it has met a crowd at its host's address
+	place    place[claim]                  // among its host's resting claims
+	asks     [len(boldness{})]place[claim] // in its host's
 	flow[claim]
 	arrival int64 // its number among all claims
 
@@ -37,7 +37,7 @@ type claim struct {
 
 	offers   []ticket            // those that its agent has yet to collect
 	probedAt instant             // when its agent was last asked to call, while it waited
-	occupied int                 // its out, as counted to its team and its guest
+	occupied int                 // its out, as counted to its team and its claimant
 	failure  *wire.RobotsFailure // another crawl's, for its next order
 
 	wantsEmbeds bool // its tickets need not allow pages
@@ -78,8 +78,8 @@ func (g *Gate) newClaim(t *remoteTable, l limits, r *wire.GateReport) *claim {
 	c.place.owner, c.charged = c, r.Used > 0
 	h.join(g.now, &c.flow, c, t.owner)
 	t.claims[c.name] = c
-	c.kin = cmp.Or(g.kin[kinship{t.crawl, h}], &kin{})
-	c.kin.claims, g.kin[kinship{t.crawl, h}] = append(c.kin.claims, c), c.kin
+	c.group = cmp.Or(g.groups[groupKey{t.crawl, h}], &group{})
+	c.group.claims, g.groups[groupKey{t.crawl, h}] = append(c.group.claims, c), c.group
 	h.claims++
 	h.claimant = h.claimant.and(t.session.taker())
 	h.ongoing = h.ongoing || t.session.unheard && (r.Capped || len(r.Ends) > 0)
@@ -131,8 +131,8 @@ func (g *Gate) update(c *claim, weight int, l limits, r *wire.GateReport) {
 	if closed > 0 && !wasExclusive { // What it did on a grant may lie hours back, and its own limits paced that.
 		g.meter(c, requests)
 	}
-	if c.guest != nil {
-		c.guest.requests += requests
+	if c.claimant != nil {
+		c.claimant.requests += requests
 	}
 	if used := time.Duration(r.Used) - c.used; used > 0 {
 		g.pay(c, used, closed)
@@ -174,14 +174,14 @@ func (g *Gate) release(c *claim) {
 	c.clear()
 	delete(c.table.claims, c.name)
 	c.released = true
-	if c.kin.claims = without(c.kin.claims, c); len(c.kin.claims) == 0 {
-		delete(g.kin, kinship{c.table.crawl, h})
+	if c.group.claims = without(c.group.claims, c); len(c.group.claims) == 0 {
+		delete(g.groups, groupKey{c.table.crawl, h})
 	}
 	g.changed(c)
 	h.pooled = without(h.pooled, c)
 	g.resizePool(c)
 	h.claims--
-	c.leaveGuest()
+	c.leaveClaimant()
 	c.leave()
 	c.setCrawlDelay(0)
 }
@@ -208,7 +208,7 @@ func (g *Gate) reindex(c *claim) {
 	h.asks.set(c, c.counted && !c.parked)
 	if more := c.out() - c.occupied; more != 0 {
 		c.occupied, c.team.occupied = c.out(), c.team.occupied+more
-		if v := c.guest; v != nil {
+		if v := c.claimant; v != nil {
 			v.out += more
 			v.requeue()
 		}
@@ -226,31 +226,31 @@ func (g *Gate) reindex(c *claim) {
 
 func (g *Gate) enqueue(c *claim) {
 	c.stopWaiting()
-	if c.want == 0 || c.granted || c.exclusive || c.parked || g.awaitsWitness(c) {
+	if c.want == 0 || c.granted || c.exclusive || c.parked || g.awaitsBackup(c) {
 		c.place.leave()
 		return
 	}
 	c.host.resting.put(&c.place, g.free(c))
 }
 
-// awaitsWitness reports whether the claim must wait for the store. See SetUnwitnessed.
-func (g *Gate) awaitsWitness(c *claim) bool {
+// awaitsBackup reports whether the claim must wait for the store. See SetNotBackedUp.
+func (g *Gate) awaitsBackup(c *claim) bool {
 	s := c.table.session
-	return s != nil && c.limits.delay > maxDoubtedRest && g.unwitnessed[s.lease]
+	return s != nil && c.limits.delay > maxDoubtedRest && g.notBackedUp[s.lease]
 }
 
-// kin are one crawl's claims on one host. It has several around a hand-over, or if it spells the host in two ways.
-type kin struct{ claims []*claim }
+// A group is one crawl's claims on one host. The crawl has several around a hand-over, or if it spells the host in two ways.
+type group struct{ claims []*claim }
 
-type kinship struct {
+type groupKey struct {
 	crawl string
 	host  *host
 }
 
-// siblings yields the others of c's kin.
+// siblings yields the others of c's group.
 func (c *claim) siblings() iter.Seq[*claim] {
 	return func(yield func(*claim) bool) {
-		for _, sibling := range c.kin.claims {
+		for _, sibling := range c.group.claims {
 			if sibling != c && !yield(sibling) {
 				return
 			}

@@ -10,9 +10,9 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// reconvene replaces the gate with one that has the notes, and the worker with a new one. The old one's lease leaves no trace.
+// rebootstrap replaces the gate with one that has the notes, and the worker with a new one. The old one's lease leaves no trace.
 // It returns the table of a crawl that wants host a, and has read its Crawl-delay.
-func (r *rig) reconvene(notes map[string]*wire.HostNote, delay time.Duration) *Table {
+func (r *rig) rebootstrap(notes map[string]*wire.HostNote, delay time.Duration) *Table {
 	r.gate, r.agent = New(r.now, r.gate.epoch+1, nil, time.Time{}), NewAgent("lease", func() {})
 	r.gate.Doubt(r.now)
 	r.gate.Restore(r.now, notes)
@@ -37,7 +37,7 @@ func TestACrawlDelayHoldsAfterARequestThatOldDisksLack(t *testing.T) {
 	r := newRig()
 	r.read(time.Minute, "c")
 	onDisk := r.gate.Notes(r.now)
-	r.gate.SetUnwitnessed(r.now, map[string]bool{"lease": true})
+	r.gate.SetNotBackedUp(r.now, map[string]bool{"lease": true})
 	table := r.open("c", Policy{1, 1, 0})
 	table.Want(r.now, "a", 9, 0)
 	table.SetIgnoresRobots(true)
@@ -47,16 +47,16 @@ func TestACrawlDelayHoldsAfterARequestThatOldDisksLack(t *testing.T) {
 		t.Fatal("the crawl that ignores robots.txt got no turn")
 	}
 	r.finish(table, turn, ms)
-	if rest := r.untilTurn(r.reconvene(onDisk, time.Minute)); rest != time.Minute {
+	if rest := r.untilTurn(r.rebootstrap(onDisk, time.Minute)); rest != time.Minute {
 		t.Errorf("a crawl that obeys the Crawl-delay of a minute gave the host a rest of %v", rest)
 	}
 }
 
 func TestACrawlThatIgnoresRobotsWaitsForNoCrawlDelayOfAnEarlierGate(t *testing.T) {
 	r := newRig()
-	r.reconvene(nil, time.Minute)
+	r.rebootstrap(nil, time.Minute)
 	notes := maps.Clone(r.gate.Notes(r.now))
-	table := r.reconvene(notes, time.Minute)
+	table := r.rebootstrap(notes, time.Minute)
 	table.SetIgnoresRobots(true)
 	r.sync()
 	if waited := r.untilTurn(table); waited > maxDoubtedRest {
@@ -66,16 +66,16 @@ func TestACrawlThatIgnoresRobotsWaitsForNoCrawlDelayOfAnEarlierGate(t *testing.T
 
 func TestACrawlDelayHoldsAtAHostInUseAfterARequestThatOldDisksLack(t *testing.T) {
 	r := newRig()
-	r.gate.SetUnwitnessed(r.now, map[string]bool{"new": true})
+	r.gate.SetNotBackedUp(r.now, map[string]bool{"new": true})
 	r.gate.Join(r.now, "new")
-	unwitnessed := NewAgent("new", func() {})
+	notBackedUp := NewAgent("new", func() {})
 	askOnce := func(table *Table) {
 		table.Want(r.now, "a", 9, 0)
 		table.SetCrawlDelay(r.now, "a", time.Minute)
 		for range 3000 {
 			r.pass(100 * ms)
-			unwitnessed.Tick(r.now)
-			(&rig{r.now, unwitnessed, r.gate}).call()
+			notBackedUp.Tick(r.now)
+			(&rig{r.now, notBackedUp, r.gate}).call()
 			if turn := r.next(table); turn != nil {
 				r.finish(table, turn, ms)
 				return
@@ -85,7 +85,7 @@ func TestACrawlDelayHoldsAtAHostInUseAfterARequestThatOldDisksLack(t *testing.T)
 	}
 	survivor := r.open("c", Policy{1, 1, 0})
 	askOnce(survivor)
-	askOnce(unwitnessed.Open("d", 1, Policy{1, 1, 0}, func() {}))
+	askOnce(notBackedUp.Open("d", 1, Policy{1, 1, 0}, func() {}))
 
 	r.gate = New(r.now, r.gate.epoch+1, []string{"lease"}, time.Time{})
 	r.gate.Doubt(r.now)

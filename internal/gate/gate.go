@@ -30,7 +30,7 @@ type Gate struct {
 	sessions  map[string]*session
 	crawls    map[string][]*remoteTable // a crawl has more than one around a hand-over
 	losses    map[string]loss           // by crawl
-	kin       map[kinship]*kin
+	groups    map[groupKey]*group
 	hosts     map[string]*host
 	addresses map[string]*address
 	widths    map[string]*width // of hosts and of addresses
@@ -39,7 +39,7 @@ type Gate struct {
 
 	refusals    map[string]*refusals // by host
 	refused     map[string]int       // counts them, by who pays
-	unwitnessed map[string]bool      // leases: see SetUnwitnessed
+	notBackedUp map[string]bool      // leases: see SetNotBackedUp
 
 	hostTimers      queue[host]
 	addressTimers   queue[address]
@@ -114,7 +114,7 @@ func New(now time.Time, epoch int64, leases []string, lastLeave time.Time) *Gate
 		FrozenUntil: func(string) time.Time { return time.Time{} },
 		epoch:       epoch, inventory: newInventory(), unheard: map[taker]int{},
 		sessions: map[string]*session{}, crawls: map[string][]*remoteTable{}, losses: map[string]loss{},
-		kin: map[kinship]*kin{}, hosts: map[string]*host{}, addresses: map[string]*address{}, widths: map[string]*width{},
+		groups: map[groupKey]*group{}, hosts: map[string]*host{}, addresses: map[string]*address{}, widths: map[string]*width{},
 		policies: map[string]HostPolicy{}, notes: map[string]*wire.HostNote{}, unsavedWidths: map[*width]struct{}{},
 		refusals: map[string]*refusals{}, refused: map[string]int{}, noted: map[string]int{}, ownWidths: map[string]*queue[width]{},
 	}
@@ -131,7 +131,7 @@ func New(now time.Time, epoch int64, leases []string, lastLeave time.Time) *Gate
 	return g
 }
 
-// Doubt says that a lease which the store never witnessed may have been lost until then, though nothing shows it.
+// Doubt says that a lease which the backup has never had may have been lost until then, though nothing shows it.
 // That is so after each restart, so such leases may leave no longer rests than a new crawl can wait. The zero time says nothing.
 func (g *Gate) Doubt(until time.Time) {
 	if !until.IsZero() {
@@ -139,12 +139,12 @@ func (g *Gate) Doubt(until time.Time) {
 	}
 }
 
-// SetUnwitnessed names the leases that the store has yet to witness, before any of them joins. Should the coordinators
+// SetNotBackedUp names the leases that the backup lacks, before any of them joins. Should the coordinators
 // return on old disks, nothing would show that those had been. So their crawls get no host if their delays exceed maxDoubtedRest.
-func (g *Gate) SetUnwitnessed(now time.Time, leases map[string]bool) {
+func (g *Gate) SetNotBackedUp(now time.Time, leases map[string]bool) {
 	g.now = g.clock.instant(now)
-	before := g.unwitnessed
-	g.unwitnessed = leases
+	before := g.notBackedUp
+	g.notBackedUp = leases
 	for _, lease := range slices.Sorted(maps.Keys(before)) {
 		if s := g.sessions[lease]; s != nil && !leases[lease] {
 			for _, id := range slices.Sorted(maps.Keys(s.tables)) {

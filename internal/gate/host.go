@@ -9,7 +9,7 @@ import (
 const (
 	// calmBeforeGrant is how long a host must have had a single user before it is granted exclusively again.
 	calmBeforeGrant = 2 * time.Second
-	// maxDoubtedRest is the longest delay of a crawl whose requests could be lost without a trace: see Gate.SetUnwitnessed.
+	// maxDoubtedRest is the longest delay of a crawl whose requests could be lost without a trace: see Gate.SetNotBackedUp.
 	maxDoubtedRest = 1500 * time.Millisecond
 )
 

@@ -114,7 +114,7 @@ func (g *Gate) hearWishes(c *claim, r *wire.GateReport) {
 func (g *Gate) hearDelay(c *claim, d time.Duration) {
 	h, old := c.host, c.crawlDelay
 	if c.ignoresRobots() {
-		for _, k := range c.kin.claims { // A former holder never hears of the change.
+		for _, k := range c.group.claims { // A former holder never hears of the change.
 			k.setCrawlDelay(0)
 		}
 		g.takeDelayBack(c)

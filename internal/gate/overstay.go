@@ -67,7 +67,7 @@ func (e *entry) cut(at instant) {
 func (g *Gate) hearOverstays(c *claim, turns int) {
 	c.setOverstays(turns)
 	if h := c.host; turns > 0 && h.location != nil && h.rotation != nil && g.crowded(h.address) {
-		v := g.guestOf(c)
+		v := g.claimantOf(c)
 		v.overstayedAt, h.address.stayers = g.now, append(without(h.address.stayers, v), v)
 	}
 	c.cut = turns > 0 && (g.blocksHost(c) || g.blocksAddress(c))
@@ -94,7 +94,7 @@ func (g *Gate) blocksHost(c *claim) bool {
 	if !leavesTooFew(h.overstays, g.limits(h).connections) {
 		return false
 	}
-	isOther := func(other *claim) bool { return other.kin != c.kin }
+	isOther := func(other *claim) bool { return other.group != c.group }
 	rested := h.resting.firstWhere(isOther)
 	return rested != nil && rested.key <= g.now || h.isAwaitedBy(isOther)
 }
@@ -102,7 +102,7 @@ func (g *Gate) blocksHost(c *claim) bool {
 func (g *Gate) blocksAddress(c *claim) bool {
 	h := c.host
 	return h.location != nil && leavesTooFew(h.address.overstays, g.bound(h.address)) &&
-		h.address.isAwaitedBy(func(v *guest) bool { return v != h.address.guests[c.table.crawl] })
+		h.address.isAwaitedBy(func(v *claimant) bool { return v != h.address.claimants[c.table.crawl] })
 }
 
 // isAwaitedBy reports whether a crawl that passes a test waits for a turn.
@@ -115,7 +115,7 @@ func (q *fairQueue[T]) isAwaitedBy(passes func(*T) bool) bool {
 // holdBackStayers keeps the crawls that have lately overstayed to the largest part of an address while others are there.
 // They would otherwise take back each connection that a cut has freed, and for twice as long.
 func (g *Gate) holdBackStayers(a *address) {
-	a.stayers = slices.DeleteFunc(a.stayers, func(v *guest) bool {
+	a.stayers = slices.DeleteFunc(a.stayers, func(v *claimant) bool {
 		forgotten := v.overstayedAt+stayMemory <= g.now
 		if forgotten {
 			v.holdBack(false)
@@ -127,11 +127,11 @@ func (g *Gate) holdBackStayers(a *address) {
 		out += v.out
 	}
 	for _, v := range a.stayers {
-		v.holdBack(v.out > 0 && out >= largestPart(g.bound(a)) && len(a.guests) > 1 && g.crowded(a))
+		v.holdBack(v.out > 0 && out >= largestPart(g.bound(a)) && len(a.claimants) > 1 && g.crowded(a))
 	}
 }
 
-func (v *guest) holdBack(held bool) {
+func (v *claimant) holdBack(held bool) {
 	if v.heldBack != held {
 		v.heldBack = held
 		v.requeue()

@@ -70,7 +70,7 @@ func (g *Gate) claimsOn(hosts []*host) (claims []*claim) {
 	if len(hosts) == 0 {
 		return nil
 	}
-	for key, k := range g.kin {
+	for key, k := range g.groups {
 		if _, found := slices.BinarySearchFunc(hosts, key.host, byName); found {
 			claims = append(claims, k.claims...)
 		}

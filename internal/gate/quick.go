@@ -92,7 +92,7 @@ func (g *Gate) ticketFor(c *claim, begin instant) ticket {
 	var use quickUse
 	if h.location != nil && g.crowded(h.address) {
 		t.held, use = min(l.delay, maxAddressRest), h.address.quick
-		if h.address.favoursAnother(g.now, c.guest) {
+		if h.address.favoursAnother(g.now, c.claimant) {
 			use.open++
 		}
 	}

@@ -475,10 +475,10 @@ func TestAClaimMeetsOnlyItsCrawlsOtherClaimsOnTheSameHost(t *testing.T) {
 		table.Close(r.now)
 	}
 	r.sync()
-	if kin := r.gate.kin[kinship{"c", r.gate.hosts["host7"]}]; len(r.gate.crawls["c"]) != 1000 || len(kin.claims) != 2 {
-		t.Errorf("%d tables, and %d claims on one host", len(r.gate.crawls["c"]), len(kin.claims))
+	if group := r.gate.groups[groupKey{"c", r.gate.hosts["host7"]}]; len(r.gate.crawls["c"]) != 1000 || len(group.claims) != 2 {
+		t.Errorf("%d tables, and %d claims on one host", len(r.gate.crawls["c"]), len(group.claims))
 	}
-	if r.pass(2 * time.Hour); len(r.gate.kin) > 0 {
-		t.Errorf("%d are left", len(r.gate.kin))
+	if r.pass(2 * time.Hour); len(r.gate.groups) > 0 {
+		t.Errorf("%d are left", len(r.gate.groups))
 	}
 }

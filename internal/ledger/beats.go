@@ -26,7 +26,7 @@ type beats struct {
 // Beat notes that a lease's worker lives. It fails if other coordinators might end the lease without asking this one.
 func (l *Ledger) Beat(lease string) error {
 	l.beats.note(time.Now(), lease)
-	if w := l.witness.Load(); w != nil {
+	if w := l.backup.Load(); w != nil {
 		if err := (*w).CheckInCharge(); err != nil {
 			return err
 		}

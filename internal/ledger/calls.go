@@ -17,7 +17,7 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// confirmTimeout is how long the witness may make no progress before a change is answered as unconfirmed.
+// confirmTimeout is how long the backup may make no progress before a change is answered as unconfirmed.
 // Later in an outage, an answer waits only lastChance, in which a store that has just come back is tried.
 const confirmTimeout, lastChance = 4 * time.Second, 400 * time.Millisecond
 
@@ -26,8 +26,8 @@ var (
 	ErrCallerEnded = rules.ErrCallerEnded
 	// ErrUnconfirmed is the ErrUnavailable of Confirm.
 	ErrUnconfirmed = fmt.Errorf("%w: the change has been made, but the store lacks it, so it could still be lost", ErrUnavailable)
-	// ErrConvened is that of a call during which the coordinators have convened.
-	ErrConvened = fmt.Errorf("%w: the coordinators have convened since the change was made, and may have lost it", ErrUnavailable)
+	// ErrBootstrapped is that of a call during which the coordinators have bootstrapped.
+	ErrBootstrapped = fmt.Errorf("%w: the coordinators have convened since the change was made, and may have lost it", ErrUnavailable)
 
 	errAbandoned = fmt.Errorf("%w: nobody waits for the change any more", ErrUnavailable)
 )
@@ -202,11 +202,11 @@ func (c *call) outcome() (decided rules.Mark, repeated bool) {
 	return rules.Mark{Group: c.group, Revision: c.restsOn}, c.repeated
 }
 
-// CheckSameGroup fails if the coordinators have convened since the context's call was decided.
+// CheckSameGroup fails if the coordinators have bootstrapped since the context's call was decided.
 func (l *Ledger) CheckSameGroup(ctx context.Context) error {
 	latest, _ := view2(l, func(s *rules.State) (rules.Mark, time.Time) { return s.Backup.LastChange() })
 	if decided, _ := callOf(ctx).outcome(); decided.Group != 0 && decided.Group != latest.Group {
-		return ErrConvened
+		return ErrBootstrapped
 	}
 	return nil
 }
@@ -225,15 +225,15 @@ func (l *Ledger) Confirm(ctx context.Context) error {
 }
 
 func (l *Ledger) awaitConfirmed(ctx context.Context, change rules.Mark) error {
-	w := l.witness.Load()
+	w := l.backup.Load()
 	if w == nil {
 		return nil
 	}
 	_, since := view2(l, func(s *rules.State) (rules.Mark, time.Time) { return s.Backup.LastChange() })
-	for !l.witnessedBy(ctx, change, time.Now().Add(max(lastChance, confirmTimeout-time.Since(since)))) {
+	for !l.backedUpBy(ctx, change, time.Now().Add(max(lastChance, confirmTimeout-time.Since(since)))) {
 		latest, progressed := view2(l, func(s *rules.State) (rules.Mark, time.Time) { return s.Backup.LastChange() })
 		if latest.Group != change.Group {
-			return ErrConvened
+			return ErrBootstrapped
 		} else if err := (*w).CheckInCharge(); err != nil {
 			return err
 		} else if ctx.Err() != nil || !progressed.After(since) {

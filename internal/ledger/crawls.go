@@ -27,7 +27,7 @@ func (l *Ledger) Crawl(ctx context.Context, id string) (Crawl, error) {
 
 type unshownKey struct{}
 
-// Unshown returns the context for a call that looks a crawl up only to change or delete it. After a convening no crawl can be shown
+// Unshown returns the context for a call that looks a crawl up only to change or delete it. After a bootstrap no crawl can be shown
 // until the store has a snapshot, for which only deleting may make room. So such a call finds it anyway, if the store is full.
 func Unshown(ctx context.Context) context.Context {
 	return context.WithValue(ctx, unshownKey{}, true)
@@ -35,7 +35,7 @@ func Unshown(ctx context.Context) context.Context {
 
 // StoreIsFull reports whether the store refuses the ledger's changes for lack of room.
 func (l *Ledger) StoreIsFull() bool {
-	w := l.witness.Load()
+	w := l.backup.Load()
 	return w != nil && (*w).StoreIsFull()
 }
 

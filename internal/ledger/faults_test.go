@@ -21,9 +21,9 @@ import (
 
 const faultMaxRunning = 12
 
-// witness holds every revision of the KV, and what workers were told, against
+// backup holds every revision of the KV, and what workers were told, against
 // the ledger's promises.
-type witness struct {
+type backup struct {
 	*testing.T
 	mu      sync.Mutex
 	heads   map[string]*wire.Head
@@ -39,7 +39,7 @@ func landing(crawl string, token int64, p *wire.Position) string {
 	return fmt.Sprint(crawl, token, p.Sequence, p.Saved)
 }
 
-func (w *witness) observe(_ uint64, changes []kv.Entry) {
+func (w *backup) observe(_ uint64, changes []kv.Entry) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, e := range changes { // heads are judged by the leases before this revision
@@ -78,7 +78,7 @@ func (w *witness) observe(_ uint64, changes []kv.Entry) {
 	}
 }
 
-func (w *witness) observeHead(id string, head *wire.Head) {
+func (w *backup) observeHead(id string, head *wire.Head) {
 	old := w.heads[id]
 	if w.heads[id] = head; old == nil {
 		return
@@ -94,7 +94,7 @@ func (w *witness) observeHead(id string, head *wire.Head) {
 	}
 }
 
-func (w *witness) acknowledge(commit *wire.Commit) {
+func (w *backup) acknowledge(commit *wire.Commit) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.acknowledged++; !w.history[landing(commit.Crawl, commit.Token, commit.Position)] {
@@ -103,7 +103,7 @@ func (w *witness) acknowledge(commit *wire.Commit) {
 }
 
 // checkLease is told when a lease's last acknowledged renewal was sent.
-func (w *witness) checkLease(id string, sent time.Time) {
+func (w *backup) checkLease(id string, sent time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if ended := w.ended[id]; ended.IsZero() {
@@ -128,7 +128,7 @@ func insist[T any](ctx context.Context, c *cluster, random *rand.Rand, call func
 }
 
 // work uses one lease until it has expired, and freezes now and then.
-func (w *witness) work(ctx context.Context, c *cluster, random *rand.Rand, id string) {
+func (w *backup) work(ctx context.Context, c *cluster, random *rand.Rand, id string) {
 	var renewed time.Time
 	for first := true; ; first = false {
 		var sent time.Time
@@ -168,7 +168,7 @@ func (w *witness) work(ctx context.Context, c *cluster, random *rand.Rand, id st
 }
 
 // use submits and changes crawls, and checks that their counts never fall.
-func (w *witness) use(ctx context.Context, c *cluster, random *rand.Rand) {
+func (w *backup) use(ctx context.Context, c *cluster, random *rand.Rand) {
 	var ids []string
 	saved := map[string]int64{}
 	for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
@@ -216,7 +216,7 @@ func TestPromisesHoldOnAFaultyKV(t *testing.T) {
 	for seed := range uint64(20) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			simulate(t, options{maxRunning: faultMaxRunning, seed: seed}, func(c *cluster) {
-				w := &witness{
+				w := &backup{
 					T: c.T, heads: map[string]*wire.Head{}, states: map[string]crawl.State{},
 					live: map[string]bool{}, ended: map[string]time.Time{}, history: map[string]bool{},
 				}

@@ -77,7 +77,7 @@ func TestAChangeOfStateDoesNotRewriteACrawlsPatterns(t *testing.T) {
 			if got := c.crawl(ids[0]); got.Record.State != "finished" || got.Spec.Name != "renamed" || len(got.Spec.Scope.Exclude) != 16 || len(got.Record.Spec) < 64_000 {
 				c.Errorf("the crawl is %s, is called %q, and has %d patterns", got.Record.State, got.Spec.Name, len(got.Spec.Scope.Exclude))
 			}
-			c.kv.Convene(c.kv.Disk())
+			c.kv.Bootstrap(c.kv.Disk())
 			time.Sleep(time.Second)
 		}
 	})

@@ -1,10 +1,10 @@
 // Package ledger holds the cluster's truth: tenants, crawls, leases and heads. It has the
 // calls that the rest of a coordinator makes, and the leader's loops. Its parts are:
 //
-//	rules    what the ledger knows and how it decides, without I/O
-//	kv       etcd: following it in memory, linearizable reads, and batched writes
-//	member   this coordinator's etcd server, and how it joins the others
-//	witness  the ledger's copy in the store, which outlasts the coordinators' disks
+//	rules   what the ledger knows and how it decides, without I/O
+//	kv      etcd: following it in memory, linearizable reads, and batched writes
+//	member  this coordinator's etcd server, and how it joins the others
+//	backup  the ledger's copy in the store, which outlasts the coordinators' disks
 //
 // Any coordinator admits crawls, names their holders and commits. One of them also
 // serves a Term as leader, in which it expires silent leases, finds new holders for their
@@ -64,9 +64,9 @@ var (
 // SafeRunning is how many running crawls a tenant can keep although the cluster is full.
 const SafeRunning = rules.SafeRunning
 
-// witnessPatience is how long answers wait for a witness that makes no progress. It
+// backupPatience is how long answers wait for a backup that makes no progress. It
 // leaves time for the rest of a call within the second that the API promises.
-const witnessPatience = 900 * time.Millisecond
+const backupPatience = 900 * time.Millisecond
 
 // Config is what a Ledger needs.
 type Config struct {
@@ -110,13 +110,13 @@ type Ledger struct {
 	loads         atomic.Pointer[map[string]float64]
 	capacity      atomic.Int64 // an estimate
 	givenCapacity int64
-	witness       atomic.Pointer[witness] // nil in tests that have none
+	backup        atomic.Pointer[backup] // nil in tests that have none
 
 	expired, rejected, refused atomic.Int64
 }
 
-// A witness is a KV that copies its changes to the store.
-type witness interface {
+// A backup is a KV that copies its changes to the store.
+type backup interface {
 	StoreStalls() bool
 	StoreIsFull() bool
 	StoreHasFailed() bool
@@ -153,8 +153,8 @@ func New(config Config) *Ledger {
 // Run works on a KV until ctx ends, or until it fails as kv.Mirror.Run does.
 func (l *Ledger) Run(ctx context.Context, data kv.KV) error {
 	ctx, cancel := context.WithCancel(ctx)
-	if w, ok := data.(witness); ok {
-		l.witness.Store(&w)
+	if w, ok := data.(backup); ok {
+		l.backup.Store(&w)
 	}
 	var admission sync.WaitGroup
 	defer admission.Wait()
@@ -174,21 +174,21 @@ func (l *Ledger) Sync(ctx context.Context) error {
 	return l.mirror.Sync(ctx)
 }
 
-// AllowWitness waits for the store to witness all that this coordinator knows. It gives up when the
-// witness has been stuck for witnessPatience, so during an outage it does not wait at all.
-func (l *Ledger) AllowWitness(ctx context.Context) {
+// AllowBackup waits for the backup to have all that this coordinator knows. It gives up when the
+// backup has been stuck for backupPatience, so during an outage it does not wait at all.
+func (l *Ledger) AllowBackup(ctx context.Context) {
 	change, since := view2(l, func(s *rules.State) (rules.Mark, time.Time) { return s.Backup.LastChange() })
-	l.witnessedBy(ctx, change, since.Add(witnessPatience))
+	l.backedUpBy(ctx, change, since.Add(backupPatience))
 }
 
-// witnessedBy reports whether the store gets a change before a deadline.
-func (l *Ledger) witnessedBy(ctx context.Context, change rules.Mark, deadline time.Time) bool {
+// backedUpBy reports whether the store gets a change before a deadline.
+func (l *Ledger) backedUpBy(ctx context.Context, change rules.Mark, deadline time.Time) bool {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	return l.mirror.Await(ctx, func(s *rules.State) bool { return s.Backup.HasWitnessedMark(change) }) == nil
+	return l.mirror.Await(ctx, func(s *rules.State) bool { return s.Backup.HasMark(change) }) == nil
 }
 
-// CheckHealth is Sync, but does not wait for a coordinator that is still starting, or convening. That ends only when the
+// CheckHealth is Sync, but does not wait for a coordinator that is still starting, or bootstrapping. That ends only when the
 // store has the epoch's first snapshot, since no crawl can be shown before. If the store fails, it serves what it can.
 func (l *Ledger) CheckHealth(ctx context.Context) error {
 	if !l.mirror.IsAttached() {
@@ -197,7 +197,7 @@ func (l *Ledger) CheckHealth(ctx context.Context) error {
 	if err := l.Sync(ctx); err != nil {
 		return err
 	}
-	if w := l.witness.Load(); w != nil && !(*w).StoreHasFailed() && !view(l, func(s *rules.State) bool { return s.Backup.HasWitnessed(1) }) {
+	if w := l.backup.Load(); w != nil && !(*w).StoreHasFailed() && !view(l, func(s *rules.State) bool { return s.Backup.Has(1) }) {
 		return ErrUnavailable
 	}
 	return nil
@@ -205,23 +205,23 @@ func (l *Ledger) CheckHealth(ctx context.Context) error {
 
 // CheckContact fails if this coordinator should not answer users, since it has been without the store for so long that it may have been replaced.
 func (l *Ledger) CheckContact() error {
-	if w := l.witness.Load(); w != nil {
+	if w := l.backup.Load(); w != nil {
 		return (*w).CheckContact()
 	}
 	return nil
 }
 
-// awaitShown is for an answer that would mislead without the witness. It waits until shown is true, or the
-// store has been given its time. It waits for longer if an election holds the witness up, and fails if ctx ends first.
+// awaitShown is for an answer that would mislead without the backup. It waits until shown is true, or the
+// store has been given its time. It waits for longer if an election holds the backup up, and fails if ctx ends first.
 func (l *Ledger) awaitShown(ctx context.Context, shown func(*rules.State) bool) error {
 	if view(l, shown) {
 		return nil
 	}
-	for l.AllowWitness(ctx); !view(l, shown); {
-		if w := l.witness.Load(); w == nil || (*w).StoreStalls() {
+	for l.AllowBackup(ctx); !view(l, shown); {
+		if w := l.backup.Load(); w == nil || (*w).StoreStalls() {
 			break
 		}
-		if !wait.Sleep(ctx, witnessPatience/20) {
+		if !wait.Sleep(ctx, backupPatience/20) {
 			return fmt.Errorf("%w: the crawl's last changes have yet to be confirmed", ErrUnavailable)
 		}
 	}

@@ -29,11 +29,11 @@ func (r Read) lastUnconfirmed() rules.Mark {
 
 // Confirm returns nil once the store has every change that the answer shows. It waits as Ledger.Confirm does, but even
 // for a store that is merely slow only until confirmTimeout after the read began. It calls beforeWaiting first.
-// It fails with ErrConvened if the answer may come from a ledger that has since been restored.
+// It fails with ErrBootstrapped if the answer may come from a ledger that has since been restored.
 func (r Read) Confirm(ctx context.Context, beforeWaiting func()) error {
 	change := r.lastUnconfirmed()
 	if change.Group != r.before.Group {
-		return ErrConvened
+		return ErrBootstrapped
 	} else if change.Revision == 0 {
 		return nil
 	}

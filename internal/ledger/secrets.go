@@ -12,8 +12,8 @@ import (
 // Cipher returns the one with which this coordinator keeps secrets.
 func (l *Ledger) Cipher() Cipher { return l.cipher }
 
-// Reencrypt puts all the ledger's secrets under a cipher's present key, and waits until the store has
-// witnessed that. It returns how many it cannot decrypt, which it leaves as they are.
+// Reencrypt puts all the ledger's secrets under a cipher's present key, and waits until the backup has
+// that. It returns how many it cannot decrypt, which it leaves as they are.
 func (term *Term) Reencrypt(ctx context.Context, c Cipher) (locked int, _ error) {
 	before := view(term.ledger, func(s *rules.State) []string { return s.Secrets.ReadKeys() })
 	if err := term.ledger.renewKeyring(ctx, c); err != nil {
@@ -36,7 +36,7 @@ func (term *Term) Reencrypt(ctx context.Context, c Cipher) (locked int, _ error)
 		if len(stale) == 0 && !changed {
 			return locked, nil
 		} else if len(stale) == 0 {
-			return locked, term.AwaitWitness(ctx)
+			return locked, term.AwaitBackup(ctx)
 		}
 		err = updateEach(ctx, term, stale, rules.HeadsPerTxn, func(s *rules.State, t *rules.Tx, secret rules.Secret) { s.Secrets.Reencrypt(t, secret, c) })
 		if err != nil {

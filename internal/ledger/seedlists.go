@@ -81,7 +81,7 @@ func (term *Term) DropSeedLists(ctx context.Context) (bool, error) {
 }
 
 // UnknownSeedLists returns those of the ids that have no record. If the store was seen to have objects
-// of them before the call, they are garbage once it has witnessed that.
+// of them before the call, they are garbage once the backup has that.
 func (l *Ledger) UnknownSeedLists(ctx context.Context, ids []string) ([]string, error) {
 	return read(ctx, l, func(s *rules.State) ([]string, error) { return slices.DeleteFunc(ids, s.SeedLists.Has), nil })
 }

@@ -13,19 +13,19 @@ import (
 
 // This file has the calls by which the leader collects garbage and retires crawls.
 
-// AwaitWitness returns once the store has witnessed all that was read during this
+// AwaitBackup returns once the backup has all that was read during this
 // term. Nothing may be deleted from the store for a reason that is newer than that.
-func (term *Term) AwaitWitness(ctx context.Context) error {
-	return term.ledger.AwaitWitness(ctx, term.Epoch)
+func (term *Term) AwaitBackup(ctx context.Context) error {
+	return term.ledger.AwaitBackup(ctx, term.Epoch)
 }
 
-// AwaitWitness does the same in any coordinator, for all that was read since Leader returned the epoch.
-func (l *Ledger) AwaitWitness(ctx context.Context, epoch int64) error {
+// AwaitBackup does the same in any coordinator, for all that was read since Leader returned the epoch.
+func (l *Ledger) AwaitBackup(ctx context.Context, epoch int64) error {
 	change, _ := view2(l, func(s *rules.State) (rules.Mark, time.Time) { return s.Backup.LastChange() })
 	deposed := false
 	err := l.mirror.Await(ctx, func(s *rules.State) bool {
-		deposed = s.Workers.ConvenedSince(epoch)
-		return deposed || s.Backup.HasWitnessedMark(change) || failpoint.On("collect-unwitnessed")
+		deposed = s.Workers.BootstrappedSince(epoch)
+		return deposed || s.Backup.HasMark(change) || failpoint.On("collect-before-backup")
 	})
 	if deposed {
 		return ErrDeposed

@@ -48,8 +48,8 @@ func (term *Term) BusyWebhooks() map[string]bool {
 	return view(term.ledger, func(s *rules.State) map[string]bool { return s.Webhooks.Busy() })
 }
 
-// Events returns a webhook and the oldest events that wait for it, but for those of some crawls, once the store has
-// witnessed them. So no receiver hears of a state that the API does not show yet, or that a restore could undo.
+// Events returns a webhook and the oldest events that wait for it, but for those of some crawls, once the backup has
+// them. So no receiver hears of a state that the API does not show yet, or that a restore could undo.
 // It also says how many it has passed over.
 func (term *Term) Events(ctx context.Context, id string, except ...string) (hook Webhook, events []*wire.Event, passed int, err error) {
 	term.ledger.mirror.View(func(s *rules.State) {
@@ -62,7 +62,7 @@ func (term *Term) Events(ctx context.Context, id string, except ...string) (hook
 		term.eventsAside.Delete(id)
 	}
 	if err == nil && len(events) > 0 {
-		err = term.AwaitWitness(ctx)
+		err = term.AwaitBackup(ctx)
 		term.ledger.mirror.View(func(s *rules.State) { events = slices.DeleteFunc(events, s.Crawls.IsWithdrawn) })
 	}
 	return hook, events, passed, err

@@ -23,7 +23,7 @@ import (
 const (
 	// noNewsLife is for how long after a barrier Watch may say that there is no news.
 	noNewsLife = 250 * time.Millisecond
-	// startPatience is how long a new crawl waits for a witness that makes no progress.
+	// startPatience is how long a new crawl waits for a backup that makes no progress.
 	startPatience = 400 * time.Millisecond
 )
 
@@ -98,7 +98,7 @@ func (l *Ledger) assignments(ctx context.Context, request *wire.WatchRequest) (*
 // request of a crawl which a restore would not know. A store that is slow or away holds them up only briefly.
 func (l *Ledger) holdBackNewCrawls(ctx context.Context, assignments []*wire.Assignment) {
 	creation, since := view2(l, func(s *rules.State) (rules.Mark, time.Time) { return s.Backup.LastCreation(assignments) })
-	l.witnessedBy(ctx, creation, since.Add(startPatience))
+	l.backedUpBy(ctx, creation, since.Add(startPatience))
 }
 
 // Commit advances heads, each one if it passes its own checks, and renews the lease.
@@ -199,12 +199,12 @@ func (l *Ledger) HeldBySilent() int {
 	return view(l, func(s *rules.State) int { return s.Workers.HeldBySilent(time.Now()) })
 }
 
-// UnwitnessedLeases returns those that the store has yet to hold. A change is one of Leases.
-func (l *Ledger) UnwitnessedLeases() map[string]bool {
-	return view(l, func(s *rules.State) map[string]bool { return s.Workers.UnwitnessedLeases() })
+// LeasesNotBackedUp returns those that the store has yet to hold. A change is one of Leases.
+func (l *Ledger) LeasesNotBackedUp() map[string]bool {
+	return view(l, func(s *rules.State) map[string]bool { return s.Workers.LeasesNotBackedUp() })
 }
 
-// Reloaded returns when this coordinator read a ledger that had been convened again, or zero.
+// Reloaded returns when this coordinator read a ledger that had been bootstrapped again, or zero.
 func (l *Ledger) Reloaded() time.Time {
 	return view(l, func(s *rules.State) time.Time { return s.Workers.Reloaded() })
 }

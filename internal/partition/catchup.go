@@ -8,7 +8,7 @@ import (
 )
 
 // maxLostCommits is how many commits a restored ledger may lack. It lacks only what the store had not
-// witnessed, which is seldom more than one, since a store that is away takes no commit either.
+// backed up, which is seldom more than one, since a store that is away takes no commit either.
 const maxLostCommits = 32
 
 // CatchUp takes the head that a new epoch of the ledger has under the partition's token. It reports

@@ -61,7 +61,7 @@ func TestAFullBucketHasRoomForTheLedgerAndNothingElse(t *testing.T) {
 			pages++
 		}
 		restarted := boundTo(t, bucket)
-		putTwins := func() error { // as the witness does, whose first failure ends the other upload
+		putTwins := func() error { // as the backup does, whose first failure ends the other upload
 			twins, ctx := errgroup.WithContext(t.Context())
 			for _, name := range []string{"second", "second.twin"} {
 				twins.Go(func() error { return store.Write(ctx, restarted, store.LedgerPrefix+name, make([]byte, page)) })

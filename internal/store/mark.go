@@ -63,7 +63,7 @@ func (m *Marks) make(ctx context.Context) (string, error) {
 	defer cancel()
 	defer func(began time.Time) { m.took = time.Since(began) }(time.Now())
 	name, writing := FirstMark(time.Now())+rand.Text(), ctx
-	if m.latest.Load() == nil { // Coordinators that convene wait for it.
+	if m.latest.Load() == nil { // Coordinators that bootstrap wait for it.
 		writing = Hurried(ctx)
 	}
 	if err := Write(writing, m.Store, name, nil); err != nil {

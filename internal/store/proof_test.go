@@ -480,7 +480,7 @@ func TestAGatewayThatOnlyAcceptsConnectionsIsNotSentEverMore(t *testing.T) {
 	})
 }
 
-// Coordinators that convene make several calls at once, and the whole cluster waits for the last of them.
+// Coordinators that bootstrap make several calls at once, and the whole cluster waits for the last of them.
 func TestAHurriedCallGoesOnOnceAnotherHasProvedItsGateway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		bucket := storetest.New()

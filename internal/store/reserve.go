@@ -1,6 +1,6 @@
 package store
 
-// Coordinators cannot convene without writing to the ledger's copy, and without them nobody can delete a
+// Coordinators cannot bootstrap without writing to the ledger's copy, and without them nobody can delete a
 // crawl. So a folder keeps room for that copy in a file, which holds against other programs and quotas too.
 // The copy takes that room once the disk is full, and nothing else is stored until the file is back.
 
@@ -23,7 +23,7 @@ const (
 	reservedSnapshots = 6
 )
 
-// mayUseReserve is true of the ledger's copy, and of marks, which are empty and which workers need after each convening.
+// mayUseReserve is true of the ledger's copy, and of marks, which are empty and which workers need after each bootstrap.
 func mayUseReserve(name string) bool {
 	return strings.HasPrefix(name, LedgerPrefix) || strings.HasPrefix(name, MarkPrefix)
 }

@@ -212,7 +212,7 @@ type Head struct {
 	Counters        int32                  `protobuf:"varint,42,opt,name=counters,proto3" json:"counters,omitempty"`                                      // how many more holders a cancelled crawl may get, to count its links
 	Unconcluded     *Conclusion            `protobuf:"bytes,41,opt,name=unconcluded,proto3" json:"unconcluded,omitempty"`                                 // what the crawl's finish has replaced in the position, for a change that takes it back
 	BacklogMark     string                 `protobuf:"bytes,110,opt,name=backlog_mark,json=backlogMark,proto3" json:"backlog_mark,omitempty"`             // names the backlog that has what the ended crawl left unsaved: see rules/watchbacklog.go
-	// Only format 6 wrote this. Each convening drops it.
+	// Only format 6 wrote this. Each bootstrap drops it.
 	Witnessed     *Head `protobuf:"bytes,40,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

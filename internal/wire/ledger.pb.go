@@ -434,7 +434,7 @@ type RenewReply struct {
 	Removed       []string         `protobuf:"bytes,12,rep,name=removed,proto3" json:"removed,omitempty"`                                                                        // the lease does not hold them under that token
 	Newer         map[string]int64 `protobuf:"bytes,13,rep,name=newer,proto3" json:"newer,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // they have this later version
 	Replaced      bool             `protobuf:"varint,20,opt,name=replaced,proto3" json:"replaced,omitempty"`                                                                     // a newer lease has the same name
-	Epoch         int64            `protobuf:"varint,21,opt,name=epoch,proto3" json:"epoch,omitempty"`                                                                           // of the ledger, as in WitnessRecord
+	Epoch         int64            `protobuf:"varint,21,opt,name=epoch,proto3" json:"epoch,omitempty"`                                                                           // of the ledger, as in BackupRecord
 	FormerEndedMs int64            `protobuf:"varint,22,opt,name=former_ended_ms,json=formerEndedMs,proto3" json:"former_ended_ms,omitempty"`                                    // for how long, at least, no earlier epoch has been able to end a lease
 	Coordinators  []string         `protobuf:"bytes,23,rep,name=coordinators,proto3" json:"coordinators,omitempty"`                                                              // where it may beat
 	Witnessed     bool             `protobuf:"varint,24,opt,name=witnessed,proto3" json:"witnessed,omitempty"`                                                                   // the store has the lease, so that beats count
@@ -951,7 +951,7 @@ type Assignment struct {
 	QuarantineMs   int64                  `protobuf:"varint,7,opt,name=quarantine_ms,json=quarantineMs,proto3" json:"quarantine_ms,omitempty"`       // and wait before that
 	Owner          *Owner                 `protobuf:"bytes,30,opt,name=owner,proto3" json:"owner,omitempty"`                                         // absent for the operator's crawls
 	Lists          []*SeedListRef         `protobuf:"bytes,40,rep,name=lists,proto3" json:"lists,omitempty"`                                         // as in CrawlRecord
-	Epoch          int64                  `protobuf:"varint,50,opt,name=epoch,proto3" json:"epoch,omitempty"`                                        // of the ledger, as in WitnessRecord
+	Epoch          int64                  `protobuf:"varint,50,opt,name=epoch,proto3" json:"epoch,omitempty"`                                        // of the ledger, as in BackupRecord
 	Inherited      bool                   `protobuf:"varint,51,opt,name=inherited,proto3" json:"inherited,omitempty"`                                // its token is of an earlier epoch, so only a holder that has it already may use it
 	StandbyAddress string                 `protobuf:"bytes,60,opt,name=standby_address,json=standbyAddress,proto3" json:"standby_address,omitempty"` // of the head's standby
 	unknownFields  protoimpl.UnknownFields
@@ -1419,7 +1419,7 @@ func (x *CommitResult) GetStandbyAddress() string {
 	return ""
 }
 
-// Recollections are of crawls at one witnessed revision of one raft group. In a request they have only their first two fields.
+// Recollections are of crawls at one backed-up revision of one raft group. In a request they have only their first two fields.
 type Recollections struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -1484,9 +1484,9 @@ type Recollection struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Crawl         string                 `protobuf:"bytes,1,opt,name=crawl,proto3" json:"crawl,omitempty"`
 	Changed       int64                  `protobuf:"varint,2,opt,name=changed,proto3" json:"changed,omitempty"`            // the revision of its present head
-	Head          *Head                  `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"`                   // at the witnessed revision
+	Head          *Head                  `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"`                   // at the backed-up revision
 	Last          *Head                  `protobuf:"bytes,4,opt,name=last,proto3" json:"last,omitempty"`                   // whose holder is shown
-	Stopped       int64                  `protobuf:"varint,5,opt,name=stopped,proto3" json:"stopped,omitempty"`            // the revision of a finish or pause that is not witnessed, or zero
+	Stopped       int64                  `protobuf:"varint,5,opt,name=stopped,proto3" json:"stopped,omitempty"`            // the revision of a finish or pause that is not backed up, or zero
 	AtStop        *Head                  `protobuf:"bytes,6,opt,name=at_stop,json=atStop,proto3" json:"at_stop,omitempty"` // its head then
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -886,8 +886,8 @@ func (x *LeaderRecord) GetAddress() string {
 	return ""
 }
 
-// WitnessRecord says how much of the ledger the store holds. See package witness.
-type WitnessRecord struct {
+// BackupRecord says how much of the ledger the store holds. See package backup.
+type BackupRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Epoch     int64                  `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`         // larger for each raft group that has used the store
 	Group     uint64                 `protobuf:"fixed64,2,opt,name=group,proto3" json:"group,omitempty"`        // the raft group of this epoch
@@ -895,27 +895,27 @@ type WitnessRecord struct {
 	Open      bool                   `protobuf:"varint,4,opt,name=open,proto3" json:"open,omitempty"`           // the ledger has caught up with the store, and may be used
 	Witnessed int64                  `protobuf:"varint,5,opt,name=witnessed,proto3" json:"witnessed,omitempty"` // the store holds every change up to this revision
 	Bid       int64                  `protobuf:"varint,10,opt,name=bid,proto3" json:"bid,omitempty"`            // the number that the next epoch is to have, if the one after this is taken
-	// Set until the epoch has been witnessed: for how long no lease had been renewed when it opened.
+	// Set until the epoch has been backed up: for how long no lease had been renewed when it opened.
 	UnrenewedMs   int64 `protobuf:"varint,11,opt,name=unrenewed_ms,json=unrenewedMs,proto3" json:"unrenewed_ms,omitempty"`
 	Firm          int64 `protobuf:"varint,12,opt,name=firm,proto3" json:"firm,omitempty"` // the store would hold this revision even without its last snapshot and all after that
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *WitnessRecord) Reset() {
-	*x = WitnessRecord{}
+func (x *BackupRecord) Reset() {
+	*x = BackupRecord{}
 	mi := &file_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *WitnessRecord) String() string {
+func (x *BackupRecord) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*WitnessRecord) ProtoMessage() {}
+func (*BackupRecord) ProtoMessage() {}
 
-func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
+func (x *BackupRecord) ProtoReflect() protoreflect.Message {
 	mi := &file_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -927,61 +927,61 @@ func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use WitnessRecord.ProtoReflect.Descriptor instead.
-func (*WitnessRecord) Descriptor() ([]byte, []int) {
+// Deprecated: Use BackupRecord.ProtoReflect.Descriptor instead.
+func (*BackupRecord) Descriptor() ([]byte, []int) {
 	return file_records_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *WitnessRecord) GetEpoch() int64 {
+func (x *BackupRecord) GetEpoch() int64 {
 	if x != nil {
 		return x.Epoch
 	}
 	return 0
 }
 
-func (x *WitnessRecord) GetGroup() uint64 {
+func (x *BackupRecord) GetGroup() uint64 {
 	if x != nil {
 		return x.Group
 	}
 	return 0
 }
 
-func (x *WitnessRecord) GetRestoring() bool {
+func (x *BackupRecord) GetRestoring() bool {
 	if x != nil {
 		return x.Restoring
 	}
 	return false
 }
 
-func (x *WitnessRecord) GetOpen() bool {
+func (x *BackupRecord) GetOpen() bool {
 	if x != nil {
 		return x.Open
 	}
 	return false
 }
 
-func (x *WitnessRecord) GetWitnessed() int64 {
+func (x *BackupRecord) GetWitnessed() int64 {
 	if x != nil {
 		return x.Witnessed
 	}
 	return 0
 }
 
-func (x *WitnessRecord) GetBid() int64 {
+func (x *BackupRecord) GetBid() int64 {
 	if x != nil {
 		return x.Bid
 	}
 	return 0
 }
 
-func (x *WitnessRecord) GetUnrenewedMs() int64 {
+func (x *BackupRecord) GetUnrenewedMs() int64 {
 	if x != nil {
 		return x.UnrenewedMs
 	}
 	return 0
 }
 
-func (x *WitnessRecord) GetFirm() int64 {
+func (x *BackupRecord) GetFirm() int64 {
 	if x != nil {
 		return x.Firm
 	}
@@ -2771,8 +2771,8 @@ const file_records_proto_rawDesc = "" +
 	"\x06serial\x18\x03 \x01(\x03R\x06serial\x12\x1c\n" +
 	"\tdismissed\x18\x04 \x01(\bR\tdismissed\"(\n" +
 	"\fLeaderRecord\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xda\x01\n" +
-	"\rWitnessRecord\x12\x14\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xd9\x01\n" +
+	"\fBackupRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x12\x1c\n" +
 	"\trestoring\x18\x03 \x01(\bR\trestoring\x12\x12\n" +
@@ -2951,7 +2951,7 @@ var file_records_proto_goTypes = []any{
 	(*TenantLimits)(nil),   // 7: fairshare.TenantLimits
 	(*LeaseRecord)(nil),    // 8: fairshare.LeaseRecord
 	(*LeaderRecord)(nil),   // 9: fairshare.LeaderRecord
-	(*WitnessRecord)(nil),  // 10: fairshare.WitnessRecord
+	(*BackupRecord)(nil),   // 10: fairshare.BackupRecord
 	(*Keyring)(nil),        // 11: fairshare.Keyring
 	(*LedgerChanges)(nil),  // 12: fairshare.LedgerChanges
 	(*LedgerChange)(nil),   // 13: fairshare.LedgerChange

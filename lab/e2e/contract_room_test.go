@@ -16,8 +16,8 @@ import (
 	"github.com/harborlight/fairshare/lab/meter"
 )
 
-// TestContractOfConvening restarts all coordinators while their store is full, or is not theirs.
-func TestContractOfConvening(t *testing.T) {
+// TestContractOfBootstrapping restarts all coordinators while their store is full, or is not theirs.
+func TestContractOfBootstrapping(t *testing.T) {
 	long(t)
 	t.Parallel()
 	binary := program(t)
@@ -52,7 +52,7 @@ func (in *installation) openWithQuota() *quota {
 	return q
 }
 
-func (in *installation) convene(flags ...string) {
+func (in *installation) bootstrap(flags ...string) {
 	in.signal(coordinators, syscall.SIGKILL)
 	in.start(coordinators, flags...)
 }
@@ -70,7 +70,7 @@ func roomIsAdded(in *installation) {
 	q := in.openWithQuota()
 	_, finish := in.lasting("cramped.test")
 	q.leave(-1 << 30)
-	in.convene()
+	in.bootstrap()
 	in.allWait("waiting for room")
 	q.leave(1 << 40)
 	in.awaitService()
@@ -86,7 +86,7 @@ func ledgerStoreIsAdded(in *installation) {
 	in.copyDisks()
 	used := q.leave(-1 << 30) // so that the deletion must be confirmed before it has made room
 	apart := "--ledger-store=file://" + in.path("apart")
-	in.convene(apart)
+	in.bootstrap(apart)
 	in.awaitService()
 	in.call(204, "DELETE", "/v1/crawls/"+hog.id, "")
 	q.mu.Lock()
@@ -96,7 +96,7 @@ func ledgerStoreIsAdded(in *installation) {
 
 	in.returnOn(coordinators)
 	in.allWait("needs --ledger-store")
-	in.convene(apart)
+	in.bootstrap(apart)
 	in.awaitService()
 	in.poll("/v1/crawls").has(in.T, "crawls.#", 1, "crawls.0.progress.saved", 1001)
 }
@@ -106,7 +106,7 @@ func mountedLate(in *installation) {
 	_, finish := in.lasting("mounted.test")
 	noError(in.T, os.Rename(in.path("store"), in.path("aside")))
 	noError(in.T, os.MkdirAll(in.path("store"), 0o700))
-	in.convene()
+	in.bootstrap()
 	in.allWait("check --store")
 	in.wipe("store")
 	noError(in.T, os.Rename(in.path("aside"), in.path("store")))
@@ -114,7 +114,7 @@ func mountedLate(in *installation) {
 	finish()
 }
 
-// upgradeFromAFullStore has format 6 convene twice without storing anything, under numbers that it had set aside.
+// upgradeFromAFullStore has format 6 bootstrap twice without storing anything, under numbers that it had set aside.
 func upgradeFromAFullStore(in *installation, disks string) {
 	current := in.binary
 	in.binary = format6Or(in.T, "")
@@ -125,7 +125,7 @@ func upgradeFromAFullStore(in *installation, disks string) {
 	j.saves(5)
 	q.leave(-1 << 30)
 	for range 2 {
-		in.convene()
+		in.bootstrap()
 		in.awaitService()
 	}
 	late := in.submit("http://late.test/", hasty)

@@ -35,7 +35,7 @@ func DefaultShape() tree.Shape {
 // An Editor changes the catalog for one term of the leader. Its methods must not run at the same time.
 //
 // A change is written under new names, and counts only if the ledger takes it from the present leader, as the
-// next version. What it replaces is deleted once the store has witnessed that. So a deposed leader can only leave strays.
+// next version. What it replaces is deleted once the backup has that. So a deposed leader can only leave strays.
 type Editor struct {
 	Catalog
 	Term  *ledger.Term
@@ -73,11 +73,11 @@ func (e *Editor) edit(ctx context.Context, do func(*change) error) error {
 	return e.Term.ChangeCatalog(ctx, c.next, c.applied)
 }
 
-// AwaitWitness is the term's, but gives up soon. A full store witnesses nothing, and other work may make room.
-func (e *Editor) AwaitWitness(ctx context.Context) error {
+// AwaitBackup is the term's, but gives up soon. A full store backs up nothing, and other work may make room.
+func (e *Editor) AwaitBackup(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	return e.Term.AwaitWitness(ctx)
+	return e.Term.AwaitBackup(ctx)
 }
 
 // Add stores the records of crawls that are about to leave the ledger.
@@ -102,7 +102,7 @@ func (e *Editor) ApplyDeletions(ctx context.Context) error {
 	erased := e.Ledger.Deletions()
 	return e.edit(ctx, func(c *change) error {
 		var hidden []string
-		err := errors.Join(e.AwaitWitness(ctx), c.load(ctx, ids...))
+		err := errors.Join(e.AwaitBackup(ctx), c.load(ctx, ids...))
 		for i := 0; err == nil && i < len(ids) && len(c.applied.Doubted) <= doubtedAtOnce; i++ {
 			id := ids[i]
 			if erased[id] != nil {
@@ -180,7 +180,7 @@ func (e *Editor) Tidy(ctx context.Context) error {
 		}
 	}
 	if e.cleaned = cleaned; len(due) > 0 {
-		if err := errors.Join(e.CheckStore(ctx), e.AwaitWitness(ctx)); err != nil {
+		if err := errors.Join(e.CheckStore(ctx), e.AwaitBackup(ctx)); err != nil {
 			return err
 		}
 	}
@@ -224,7 +224,7 @@ func (e *Editor) clean(ctx context.Context, r *wire.Replaced) error {
 // never counted, and replaces each lost copy of the others. It needs no fence, and can run beside an Editor.
 type Checker struct {
 	Catalog
-	AwaitWitness, CheckStore func(context.Context) error
+	AwaitBackup, CheckStore func(context.Context) error
 
 	version       int64             // up to which all is checked
 	latest, round map[string]string // by prefix: the last name that each of two walks has seen
@@ -237,7 +237,7 @@ func (k *Checker) Check(ctx context.Context, older int) error {
 	if root == nil || older == 0 && root.Version == k.version {
 		return nil
 	}
-	if err := errors.Join(k.CheckStore(ctx), k.AwaitWitness(ctx)); err != nil {
+	if err := errors.Join(k.CheckStore(ctx), k.AwaitBackup(ctx)); err != nil {
 		return err
 	}
 	if k.latest == nil {

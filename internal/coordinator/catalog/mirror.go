@@ -15,9 +15,9 @@ import (
 // A Mirror keeps a copy of the segments in a replica, whose files would be out of reach without their records.
 type Mirror struct {
 	Catalog
-	Replica      store.Store
-	AwaitWitness func(context.Context) error
-	Restored     func(ctx context.Context, segment string) error
+	Replica     store.Store
+	AwaitBackup func(context.Context) error
+	Restored    func(ctx context.Context, segment string) error
 }
 
 // Update gives each side the segments that it lacks, and deletes from the replica those whose successors it has.
@@ -106,7 +106,7 @@ func (m Mirror) dropReplaced(ctx context.Context, segment string, successors map
 	}
 	if !arrived {
 		return nil
-	} else if err := m.AwaitWitness(ctx); err != nil {
+	} else if err := m.AwaitBackup(ctx); err != nil {
 		return err
 	}
 	return m.Replica.Delete(ctx, segment)

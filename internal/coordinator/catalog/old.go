@@ -1,6 +1,6 @@
 package catalog
 
-// Formats before 8 kept these objects for each retired crawl, most with a spare under ended/spare/:
+// Formats before 8 kept these objects for each retired crawl, most with a second copy under ended/spare/:
 //
 //	ended/all/STATE/KEY            wire.RetiredCrawl, and its CRC-32C
 //	ended/tenant/DIGEST/STATE/KEY  empty, like the others
@@ -35,7 +35,7 @@ import (
 
 const (
 	oldRecords, oldTenants, oldEveryone, oldChildren = "ended/all/", "ended/tenant/", "ended/everyone/", "ended/dependents/"
-	oldSoon, oldLate, oldSpares                      = "ended/soon/", "ended/late/", "ended/spare/"
+	oldSoon, oldLate, oldCopies                      = "ended/soon/", "ended/late/", "ended/spare/"
 	// oldRest is how long after a pass the damaged records are tried again.
 	oldRest = time.Minute
 )
@@ -61,7 +61,7 @@ func oldID(name string) string {
 	return ""
 }
 
-func spareOf(name string) string { return oldSpares + strings.TrimPrefix(name, "ended/") }
+func copyOf(name string) string { return oldCopies + strings.TrimPrefix(name, "ended/") }
 
 // oldObjects names all that a crawl may have. It needs only the ID, the tenant and the state of one whose record is lost.
 func oldObjects(c ledger.Crawl) (names []string) {
@@ -80,20 +80,20 @@ func oldObjects(c ledger.Crawl) (names []string) {
 		names = append(names, oldChildren+base+"/"+c.ID)
 	}
 	for _, name := range append(names, oldName(oldListOf(c.Record.Tenant), state, c.ID), oldName(oldRecords, state, c.ID)) {
-		names = append(names, spareOf(name))
+		names = append(names, copyOf(name))
 	}
 	return append(names, oldName(oldListOf(c.Record.Tenant), state, c.ID), oldName(oldEveryone, state, c.ID), oldName(oldRecords, state, c.ID))
 }
 
 // listOld returns, in order, the first n names under a prefix of which either copy is there, or all if n is negative.
 func listOld(ctx context.Context, s store.Store, prefix, after string, n int) (names []string, _ error) {
-	for _, list := range []iter.Seq2[store.Object, error]{s.List(ctx, prefix, after), s.List(ctx, spareOf(prefix), spareOf(after))} {
+	for _, list := range []iter.Seq2[store.Object, error]{s.List(ctx, prefix, after), s.List(ctx, copyOf(prefix), copyOf(after))} {
 		left := n
 		for object, err := range list {
 			if err != nil {
 				return nil, err
 			}
-			if names, left = append(names, strings.Replace(object.Name, oldSpares, "ended/", 1)), left-1; left == 0 {
+			if names, left = append(names, strings.Replace(object.Name, oldCopies, "ended/", 1)), left-1; left == 0 {
 				break
 			}
 		}
@@ -108,7 +108,7 @@ func listOld(ctx context.Context, s store.Store, prefix, after string, n int) (n
 // readOld returns the first sound copy of a record.
 func readOld(ctx context.Context, s store.Store, id string) (ledger.Crawl, error) {
 	failure := ledger.ErrNoCrawl
-	for _, list := range []string{oldRecords, spareOf(oldRecords)} {
+	for _, list := range []string{oldRecords, copyOf(oldRecords)} {
 		for _, state := range endedStates() {
 			stored, err := store.Read(ctx, s, oldName(list, state, id))
 			if errors.Is(err, store.ErrNotFound) {
@@ -151,7 +151,7 @@ func (c Catalog) oldCrawl(ctx context.Context, tenant, id string) (ledger.Crawl,
 }
 
 func (c Catalog) isInOld(ctx context.Context, list, id string) (bool, error) {
-	for _, list := range []string{list, spareOf(list)} {
+	for _, list := range []string{list, copyOf(list)} {
 		for _, state := range endedStates() {
 			if _, err := store.Read(ctx, c.Store, oldName(list, state, id)); !errors.Is(err, store.ErrNotFound) {
 				return err == nil, err
@@ -398,7 +398,7 @@ func (e *Editor) endOldPass(ctx context.Context) error {
 	}
 	return e.edit(ctx, func(c *change) error {
 		c.next.Old = wire.OldRecords_OLD_GONE
-		for _, prefix := range []string{oldRecords, oldTenants, oldEveryone, oldChildren, oldSoon, oldLate, oldSpares} {
+		for _, prefix := range []string{oldRecords, oldTenants, oldEveryone, oldChildren, oldSoon, oldLate, oldCopies} {
 			for object, err := range e.Store.List(ctx, prefix, "") {
 				if err != nil {
 					return err

@@ -275,7 +275,7 @@ func (b *batch) needs(ctx context.Context, c ledger.Crawl, object string) (bool,
 	if err != nil && !errors.Is(err, ledger.ErrNoCrawl) {
 		return true, err
 	}
-	return false, b.Term.AwaitWitness(ctx)
+	return false, b.Term.AwaitBackup(ctx)
 }
 
 // namesOf returns the objects of some of a crawl's items, and their receipts. It fails unless it knows them all.

@@ -34,7 +34,7 @@ func (r *replicator) checkRecords(ctx context.Context) error {
 }
 
 func (r *replicator) mirror() catalog.Mirror {
-	return catalog.Mirror{Catalog: r.catalog, Replica: r.replica, AwaitWitness: r.Term.AwaitWitness, Restored: func(ctx context.Context, segment string) error {
+	return catalog.Mirror{Catalog: r.catalog, Replica: r.replica, AwaitBackup: r.Term.AwaitBackup, Restored: func(ctx context.Context, segment string) error {
 		r.Log.Warn("an object was damaged or missing, and has been restored", "object", segment)
 		return r.Term.CountRepairs(ctx, &wire.Findings{Restored: 1})
 	}}

@@ -306,7 +306,7 @@ func (r *replicator) prune(ctx context.Context, id string) error {
 	if pack.IsDamage(err) { // It all goes with the crawl.
 		return nil
 	} else if err == nil || errors.Is(err, ledger.ErrNoCrawl) {
-		err = r.Term.AwaitWitness(ctx)
+		err = r.Term.AwaitBackup(ctx)
 	}
 	for _, names := range [][]string{receipts, objects} { // No receipt may outlast its objects, since a backup can bring the crawl back.
 		if err == nil {

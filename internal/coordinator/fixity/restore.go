@@ -81,20 +81,20 @@ func (r *replicator) matchDeleted(ctx context.Context, id string) error {
 	if read == nil || !r.Ledger.IsKept(id) {
 		return nil
 	}
-	_, err := r.catalog.Match(ctx, id, read, archive.NewIndex(withSpare{r.Store, r.leash}, matchedIndexBytes))
+	_, err := r.catalog.Match(ctx, id, read, archive.NewIndex(withCopy{r.Store, r.leash}, matchedIndexBytes))
 	return err
 }
 
-// withSpare is a store that reads the objects which it lacks from another.
-type withSpare struct {
+// withCopy is a store that reads the objects which it lacks from another.
+type withCopy struct {
 	store.Store
-	spare store.Store
+	secondCopy store.Store
 }
 
-func (s withSpare) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+func (s withCopy) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
 	body, err := s.Store.Get(ctx, name, offset, length)
 	if errors.Is(err, store.ErrNotFound) {
-		return s.spare.Get(ctx, name, offset, length)
+		return s.secondCopy.Get(ctx, name, offset, length)
 	}
 	return body, err
 }

@@ -65,7 +65,7 @@ func newGatekeeper(l *ledger.Ledger, term *ledger.Term, leases []*wire.LeaseReco
 	}
 	k.gate.Doubt(l.Reloaded())
 	k.updatePolicies()
-	k.updateUnwitnessed()
+	k.updateNotBackedUp()
 	k.do(func(now time.Time) { k.gate.Restore(now, term.Notes()) })
 	return k
 }
@@ -108,10 +108,10 @@ func (k *gatekeeper) ringLocked(lease string) {
 	}
 }
 
-// updateUnwitnessed must be called after leases are read, and before they join.
-func (k *gatekeeper) updateUnwitnessed() {
-	leases := k.ledger.UnwitnessedLeases()
-	k.do(func(now time.Time) { k.gate.SetUnwitnessed(now, leases) })
+// updateNotBackedUp must be called after leases are read, and before they join.
+func (k *gatekeeper) updateNotBackedUp() {
+	leases := k.ledger.LeasesNotBackedUp()
+	k.do(func(now time.Time) { k.gate.SetNotBackedUp(now, leases) })
 }
 
 func (k *gatekeeper) join(lease string) {

@@ -146,7 +146,7 @@ func (l *leader) updateLeases() <-chan struct{} {
 	defer l.updating.Unlock()
 	known := *l.leases.Load()
 	records, changed := l.ledger.Leases()
-	l.gate.updateUnwitnessed()
+	l.gate.updateNotBackedUp()
 	leases := make(map[string]*wire.LeaseRecord, len(records))
 	for _, record := range records {
 		id := record.Lease.Id

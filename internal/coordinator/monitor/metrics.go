@@ -46,7 +46,7 @@ func (o *Observer) ledgerMetrics(emit emitter) {
 	emit(gauge, "stray_partitions", "Partitions that wait for a new holder.", float64(stats.Orphans), nil)
 	emit(gauge, "ledger_revision", "The revision that this coordinator has reached.", float64(stats.Revision), nil)
 	emit(gauge, "ledger_keys", "The keys in the ledger.", float64(stats.Keys), nil)
-	emit(gauge, "witness_lag_seconds", "For how long the ledger's copy in the store has been stuck.", stats.WitnessLag.Seconds(), nil)
+	emit(gauge, "witness_lag_seconds", "For how long the ledger's copy in the store has been stuck.", stats.BackupLag.Seconds(), nil)
 	emit(gauge, "unsealed_bytes", "Committed records that are not yet in WARC files.", float64(stats.Unsealed), nil)
 	emit(counter, "leases_expired_total", "Leases that this coordinator expired.", float64(stats.Expired), nil)
 	emit(counter, "commits_rejected_total", "Commits that this coordinator rejected.", float64(stats.Rejected), nil)

@@ -20,8 +20,8 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/coordinator/monitor"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/backup"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
-	"github.com/harborlight/fairshare/internal/ledger/witness"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -59,7 +59,7 @@ func simulateOutage(t *testing.T, test func(*outage)) {
 func (o *outage) start() {
 	cache, log := catalog.NewCache(1<<20), slog.New(slog.DiscardHandler)
 	l := ledger.New(ledger.Config{MaxRunning: 100, Retirements: cache, Cipher: ledger.Cipher{Secret: "secret"}, Log: log})
-	data := witness.New(witness.Config{
+	data := backup.New(backup.Config{
 		KV: o.kv.Client(1), Store: o.objects, Log: log, CheckStore: func(context.Context) error { return nil }, Coordinators: []string{"other"},
 		AskLease: func(context.Context, string, uint64) time.Duration { return time.Minute },
 	})
@@ -231,7 +231,7 @@ func TestAfterTwoMinutesWithoutTheStoreOnlyStopsAndTheOperatorsViewGoOn(t *testi
 	simulateOutage(t, func(o *outage) {
 		crawl := "/v1/crawls/" + o.want(201, "library", "POST /v1/crawls", someCrawl)["id"].(string)
 		o.setStore(storetest.ErrInjected)
-		time.Sleep(witness.Lease - 2*time.Second)
+		time.Sleep(backup.Lease - 2*time.Second)
 		o.want(200, "library", "GET "+crawl, "")
 		time.Sleep(3 * time.Second)
 		for _, line := range []string{"GET " + crawl, "GET /v1/me", "GET /v1/cluster", "POST /v1/crawls", "POST " + crawl + "/resume", "POST /v1/crawls/none/cancel"} {

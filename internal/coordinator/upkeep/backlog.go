@@ -77,7 +77,7 @@ func (k *Keeper) bringBack(ctx context.Context, b rules.Batch) error {
 func (k *Keeper) sweepBacklogs(ctx context.Context) error {
 	old := batchName(time.Now().Add(-batchGrace))
 	named, err := k.cfg.Ledger.BatchObjects(ctx)
-	if err = errors.Join(err, k.cfg.CheckStore(ctx), k.cfg.Term.AwaitWitness(ctx)); err != nil {
+	if err = errors.Join(err, k.cfg.CheckStore(ctx), k.cfg.Term.AwaitBackup(ctx)); err != nil {
 		return err
 	}
 	var garbage []string

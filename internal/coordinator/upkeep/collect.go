@@ -86,7 +86,7 @@ func (c *Collector) Collect(ctx context.Context) error {
 		c.held, c.trails, c.surveyed, c.unseen = newHoldings(), nil, "", trail.Generation
 	}
 	c.trails = append(c.trails, takenTrail{trail, c.cfg.Ledger.Mark()})
-	if err := c.cfg.Ledger.AwaitWitness(ctx, epoch); err != nil {
+	if err := c.cfg.Ledger.AwaitBackup(ctx, epoch); err != nil {
 		return err
 	}
 	c.followFirmTrails()

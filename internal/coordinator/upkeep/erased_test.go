@@ -1,6 +1,6 @@
 package upkeep_test
 
-// A full store has a deleted crawl's files erased before it has witnessed that no other crawl needs them.
+// A full store has a deleted crawl's files erased before the backup says that no other crawl needs them.
 // These tests begin where a restore of the ledger then does: the crawl is still kept, and its folder is empty.
 
 import (

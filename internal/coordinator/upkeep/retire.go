@@ -144,7 +144,7 @@ func (r *retirer) retire(ctx context.Context) error {
 	for _, c := range due {
 		byID[c.Head.Partition] = c
 	}
-	tidied, failure := forEach(ctx, r.cfg, r.editor.AwaitWitness, byID, func(ctx context.Context, id string, c *wire.RetiredCrawl) error {
+	tidied, failure := forEach(ctx, r.cfg, r.editor.AwaitBackup, byID, func(ctx context.Context, id string, c *wire.RetiredCrawl) error {
 		return r.deleteOrphans(ctx, id, c.Files)
 	})
 	if len(tidied) == 0 {
@@ -184,7 +184,7 @@ func (r *retirer) removeLateFiles(ctx context.Context) (failure error) {
 	maps.DeleteFunc(due, func(id string, at time.Time) bool { return time.Now().Before(at) || !passed[id] })
 	for ids := range slices.Chunk(slices.Sorted(maps.Keys(due)), 64) {
 		files, unread := r.editor.StoredFiles(ctx, ids)
-		done, err := forEach(ctx, r.cfg, r.editor.AwaitWitness, files, r.deleteOrphans)
+		done, err := forEach(ctx, r.cfg, r.editor.AwaitBackup, files, r.deleteOrphans)
 		for _, id := range ids {
 			if _, stored := files[id]; slices.Contains(done, id) || !stored && (unread == nil || isDamage(unread)) {
 				delete(r.rechecks, id)
@@ -233,7 +233,7 @@ func (r *retirer) purge(ctx context.Context) error {
 
 // prepareErasing is what must come before the files of some crawls go, of which a snapshot has the firm ones' deletions.
 func (r *retirer) prepareErasing(ctx context.Context, due map[string]*wire.Deletion, firm map[string]bool) error {
-	if err := r.awaitWitnessUnlessFull(ctx); err != nil {
+	if err := r.awaitBackupUnlessFull(ctx); err != nil {
 		return err
 	}
 	r.erasures.note(ctx, slices.DeleteFunc(slices.Collect(maps.Keys(due)), func(id string) bool { return firm[id] || !r.purged[id].first.IsZero() }))
@@ -275,13 +275,13 @@ func deleteAll(ctx context.Context, s store.Store, names []string) error {
 	return deletes.Wait()
 }
 
-// awaitWitnessUnlessFull is for crawls that users have deleted. A full store can witness
+// awaitBackupUnlessFull is for crawls that users have deleted. A full store can back up
 // nothing, and deleting crawls is how room is made in it.
-func (r *retirer) awaitWitnessUnlessFull(ctx context.Context) error {
+func (r *retirer) awaitBackupUnlessFull(ctx context.Context) error {
 	const name, size = "probe-room", 1 << 20
 	patience, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	err := r.cfg.Term.AwaitWitness(patience)
+	err := r.cfg.Term.AwaitBackup(patience)
 	if !errors.Is(err, ledger.ErrUnavailable) {
 		return err
 	}
@@ -314,7 +314,7 @@ func (r *retirer) expireKeys(ctx context.Context) error {
 }
 
 // forEach works on crawls in the store, and returns those for which that succeeded.
-// It begins once await says that the store has witnessed the ledger's reasons for the work.
+// It begins once await says that the backup has the ledger's reasons for the work.
 func forEach[T any](ctx context.Context, cfg Config, await func(context.Context) error, crawls map[string]T, work func(context.Context, string, T) error) (done []string, err error) {
 	if len(crawls) == 0 {
 		return nil, nil

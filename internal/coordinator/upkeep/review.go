@@ -39,7 +39,7 @@ func (r *retirer) encryptCatalog(ctx context.Context) (more bool, _ error) {
 		if review.locked.Add(int64(locked)); err != nil || next != "" {
 			return err == nil, err
 		}
-		if err := r.editor.AwaitWitness(ctx); err != nil {
+		if err := r.editor.AwaitBackup(ctx); err != nil {
 			return false, err
 		}
 	}

@@ -23,7 +23,7 @@ func (v *vault) backUp() (restore func(use func(*vault))) {
 	}
 	return func(use func(*vault)) {
 		ledger := ledgertest.NewCluster()
-		ledger.Convene(disk)
+		ledger.Bootstrap(disk)
 		inhabit(v.T, 2, v.policy, ledger, copied, func(w *world) {
 			trial := &vault{world: w, replica: v.replica, checked: w.store.View(nil), stop: func() {}}
 			trial.lead()

@@ -31,7 +31,7 @@ func (s *listSweeper) sweep(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	done, err := forEach(ctx, s.cfg, s.cfg.Term.AwaitWitness, s.probation.Passed(s.cfg.Ledger, s.garbage), func(ctx context.Context, id string, _ bool) error {
+	done, err := forEach(ctx, s.cfg, s.cfg.Term.AwaitBackup, s.probation.Passed(s.cfg.Ledger, s.garbage), func(ctx context.Context, id string, _ bool) error {
 		return seedlist.Delete(ctx, s.cfg.Store, id)
 	})
 	s.garbage = slices.DeleteFunc(s.garbage, func(id string) bool { return slices.Contains(done, id) })

@@ -42,7 +42,7 @@ type straySweeper struct {
 func newStraySweeper(cfg Config, c catalog.Catalog) *straySweeper {
 	now := time.Now()
 	return &straySweeper{
-		cfg: cfg, checker: catalog.Checker{Catalog: c, AwaitWitness: cfg.Term.AwaitWitness, CheckStore: cfg.CheckStore}, checked: now,
+		cfg: cfg, checker: catalog.Checker{Catalog: c, AwaitBackup: cfg.Term.AwaitBackup, CheckStore: cfg.CheckStore}, checked: now,
 		after: archive.Folder(rules.CrawlIDPrefix(now.Add(-24 * time.Hour))), notBefore: now.Add(failureMemory),
 	}
 }
@@ -73,7 +73,7 @@ func (s *straySweeper) sweep(ctx context.Context) error {
 			deleted[t.ID] = t
 		}
 	}
-	_, err = forEach(ctx, s.cfg, s.cfg.Term.AwaitWitness, deleted, func(ctx context.Context, id string, t catalog.Tombstone) error {
+	_, err = forEach(ctx, s.cfg, s.cfg.Term.AwaitBackup, deleted, func(ctx context.Context, id string, t catalog.Tombstone) error {
 		if folders[id] == nil {
 			return s.cfg.Store.Delete(ctx, t.Name())
 		}
@@ -83,7 +83,7 @@ func (s *straySweeper) sweep(ctx context.Context) error {
 	failed := s.sweepRunning(ctx, folders)
 	for ids := range slices.Chunk(slices.Sorted(maps.Keys(folders)), 64) {
 		files, unread := s.checker.StoredFiles(ctx, ids)
-		_, err := forEach(ctx, s.cfg, s.cfg.Term.AwaitWitness, files, func(ctx context.Context, id string, files []*wire.SealedFile) error {
+		_, err := forEach(ctx, s.cfg, s.cfg.Term.AwaitBackup, files, func(ctx context.Context, id string, files []*wire.SealedFile) error {
 			return s.sweepFolder(ctx, id, files, folders[id])
 		})
 		failed = cmp.Or(failed, unread, err)
@@ -152,7 +152,7 @@ func (s *straySweeper) sweepRunning(ctx context.Context, folders map[string][]st
 			listed[root.Crawl] = root
 		}
 	}
-	_, err = forEach(ctx, s.cfg, s.cfg.Term.AwaitWitness, listed, func(ctx context.Context, id string, root ledger.Root) error {
+	_, err = forEach(ctx, s.cfg, s.cfg.Term.AwaitBackup, listed, func(ctx context.Context, id string, root ledger.Root) error {
 		orphans, err := archive.Uncommitted(ctx, s.cfg.Store, archive.Manifest{Head: root.Head, Files: root.Files}, root.Floor, folders[id])
 		return errors.Join(err, deleteAll(ctx, s.cfg.Store, orphans))
 	})

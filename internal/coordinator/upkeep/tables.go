@@ -102,7 +102,7 @@ func (k *tableKeeper) collect(ctx context.Context) error {
 	k.mu.Unlock()
 	passed := k.probation.Passed(k.cfg.Ledger, slices.Collect(maps.Keys(due)))
 	maps.DeleteFunc(due, func(object string, since time.Time) bool { return time.Since(since) < k.cfg.Grace || !passed[object] })
-	done, err := forEach(ctx, k.cfg, k.cfg.Term.AwaitWitness, due, func(ctx context.Context, object string, _ time.Time) error {
+	done, err := forEach(ctx, k.cfg, k.cfg.Term.AwaitBackup, due, func(ctx context.Context, object string, _ time.Time) error {
 		return k.cfg.Store.Delete(ctx, object)
 	})
 	k.mu.Lock()

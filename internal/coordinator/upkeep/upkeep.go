@@ -7,7 +7,7 @@
 // deleted (collect.go).
 //
 // Everything here is soft state. An object is deleted only because of a fact
-// that stays true once the store has witnessed it, even if the ledger is restored:
+// that stays true once the backup has it, even if the ledger is restored:
 //
 //   - a pack lies below the floor, and no crawl holds it;
 //   - an extent lies below the floor, or its crawl has ended, and the archive does not have it;

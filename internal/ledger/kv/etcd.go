@@ -21,7 +21,7 @@ type Etcd struct {
 
 var errOtherGroup = errors.New("the coordinators have convened again")
 
-// Attach uses etcd's cluster ID, which is new at each convening.
+// Attach uses etcd's cluster ID, which is new at each bootstrap.
 func (e *Etcd) Attach(ctx context.Context) (uint64, error) {
 	reply, err := e.barrier(ctx)
 	if err != nil {

@@ -41,7 +41,7 @@ func NewCluster() *Cluster {
 }
 
 // Observe has f called with each revision's changes as they are made, and with all
-// entries when a new group convenes. It must not call back in.
+// entries when a new group bootstraps. It must not call back in.
 func (c *Cluster) Observe(f func(group uint64, changes []kv.Entry)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -72,8 +72,8 @@ func (c *Cluster) Disk() Disk {
 	return Disk{maps.Clone(c.entries), c.revision}
 }
 
-// Convene begins a new raft group from a disk. The calls and watches of the last group fail.
-func (c *Cluster) Convene(disk Disk) {
+// Bootstrap begins a new raft group from a disk. The calls and watches of the last group fail.
+func (c *Cluster) Bootstrap(disk Disk) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.group, c.entries, c.revision = rand.Uint64(), map[string]kv.Entry{}, max(1, disk.revision)

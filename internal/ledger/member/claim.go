@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/harborlight/fairshare/internal/ledger/witness"
+	"github.com/harborlight/fairshare/internal/ledger/backup"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 )
@@ -56,14 +56,14 @@ func (m *Member) clusterForEmptyDisks(ctx context.Context, s survey) (string, er
 			"to bring that back, run `fairshare ledger restore %s`; or start afresh with an empty store", errNeedsRestore, owners[0], m.cfg.Advertise)
 	}
 	store.Bind(m.cfg.Store, owners[0], m.cfg.Log)
-	return owners[0], m.checkWitnessed(ctx)
+	return owners[0], m.checkBackedUp(ctx)
 }
 
-// checkWitnessed returns nil if the store has a copy of the ledger.
-func (m *Member) checkWitnessed(ctx context.Context) error {
+// checkBackedUp returns nil if the store has a copy of the ledger.
+func (m *Member) checkBackedUp(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(store.Hurried(ctx), storeTimeout)
 	defer cancel()
-	exists, err := witness.Exists(ctx, m.cfg.Store)
+	exists, err := backup.Exists(ctx, m.cfg.Store)
 	if err == nil && !exists {
 		return errors.New("the store has no copy of the ledger, so only a coordinator's directory can bring it back")
 	}
@@ -111,10 +111,10 @@ func (m *Member) awaitStore(ctx context.Context, cluster string, step func(conte
 }
 
 // recheckStore holds back a member that has just been started with a mistyped or an unmounted store, and has joined
-// the others. Members that convene leave that to the witness. Once it has served, a wrong store is an
+// the others. Members that bootstrap leave that to the backup. Once it has served, a wrong store is an
 // outage like any other, and so is one wrong gateway: store.Bind keeps calls from those.
 func (m *Member) recheckStore(ctx context.Context, cluster string) error {
-	if wait.Closed(m.ready) || !m.Convening().QuorumEnded.IsZero() {
+	if wait.Closed(m.ready) || !m.Bootstrapping().QuorumEnded.IsZero() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, recheckTimeout)

@@ -134,7 +134,7 @@ func TestALoneCoordinatorKeepsItsDamagedDiskAndTurnsToTheStore(t *testing.T) {
 	m = startAll(t, cfg)[0]
 	reply, err := m.Client().Get(t.Context(), markerKey)
 	if err != nil || len(reply.Kvs) > 0 || m.Status().Cluster != cluster {
-		t.Errorf("it serves %v, %v, as cluster %s; want an empty ledger of %s, for the witness to restore", reply, err, m.Status().Cluster, cluster)
+		t.Errorf("it serves %v, %v, as cluster %s; want an empty ledger of %s, for the backup to restore", reply, err, m.Status().Cluster, cluster)
 	}
 	if _, err := os.Stat(cfg.Dir + "/ledger/kept/member/snap/db"); err != nil {
 		t.Error(err)

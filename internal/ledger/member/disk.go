@@ -37,10 +37,10 @@ type epoch struct {
 	Group   uint64   `json:"group"`  // etcd's cluster ID, by which it ignores other epochs
 	Roster  []string `json:"roster"` // every coordinator's name, sorted
 
-	Convener   string `json:"convener,omitempty"`   // if it may call the first election
-	Shared     bool   `json:"shared,omitempty"`     // as in DiskStatus; so are all from format 8 on
-	Overridden bool   `json:"overridden,omitempty"` // its quorum began as less than a majority of the roster
-	Doubtful   bool   `json:"doubtful,omitempty"`   // it began with one disk lost and another absent, so it may lack the last writes
+	Bootstrapper string `json:"convener,omitempty"`   // if it may call the first election
+	Shared       bool   `json:"shared,omitempty"`     // as in DiskStatus; so are all from format 8 on
+	Overridden   bool   `json:"overridden,omitempty"` // its quorum began as less than a majority of the roster
+	Doubtful     bool   `json:"doubtful,omitempty"`   // it began with one disk lost and another absent, so it may lack the last writes
 }
 
 // identity is what a member runs raft as, once.
@@ -76,7 +76,7 @@ func (r record) isDamaged() bool {
 	return r.SameFormat != 0 && r.SameFormat != r.Format || r.Sum != 0 && r.Format <= wire.Format && r.Sum != r.checksum()
 }
 
-// lastVoter returns the identity whose log counts at a convening.
+// lastVoter returns the identity whose log counts at a bootstrap.
 func (r record) lastVoter() identity { return *cmp.Or(r.Before, &r.identity) }
 
 // disk is a member's directory. Member.diskMu guards it.

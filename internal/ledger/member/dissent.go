@@ -1,7 +1,7 @@
 package member
 
 // Values that an older release wrote have no checksums. But a revision has one value on all disks of an epoch,
-// so members compare the database that they are offered with their own, and a majority can outvote the convener.
+// so members compare the database that they are offered with their own, and a majority can outvote the bootstrapper.
 
 import (
 	"bytes"
@@ -46,7 +46,7 @@ func viewValues(path string, look func(*bbolt.Bucket) error) error {
 	})
 }
 
-// outvoted reports whether a majority of all coordinators agree on some value that the convener has otherwise.
+// outvoted reports whether a majority of all coordinators agree on some value that the bootstrapper has otherwise.
 func outvoted(dissents [][]string, coordinators int) bool {
 	votes := map[string]int{}
 	for _, difference := range slices.Concat(dissents...) {

@@ -15,7 +15,7 @@
 // the place of its predecessor. The voters never get so few that a quorum is
 // less than a majority of all coordinators (see nextChange).
 //
-// # Convening
+// # Bootstrapping
 //
 // If there is no quorum, and can be none again, every member stops and waits for
 // the others. The one with the freshest log then starts a new epoch, which is a new raft group whose members all
@@ -31,20 +31,20 @@
 // majority of disks, hence on one good one, and by raft's own argument in every
 // log that is at least as fresh. So it is in the copy. Freshness is compared by
 // epoch, then last term, then last index; a crash at any point leaves each
-// member with one complete log, and they simply convene again.
+// member with one complete log, and they simply bootstrap again.
 //
 // A majority may consist of one member that missed a write and one that forgot it. So it goes on without the others
 // only if the store answers (majority.go). That is enough, because users are told of no change until it is in the
 // store (see ledger.Ledger.Confirm), and workers cope with the loss of their latest writes.
 //
-// Founding a cluster is convening with an empty log, allowed only over a store
+// Founding a cluster is bootstrapping with an empty log, allowed only over a store
 // that no cluster has claimed, or on the operator's instruction (see Restore). A lone
-// coordinator convenes by itself.
+// coordinator bootstraps by itself.
 //
 // Each value has a checksum. A disk on which one is wrong or missing counts as empty, so it is never copied (see scrub.go).
 //
 // If most disks are old or empty, even the freshest log lacks acknowledged writes.
-// That cannot be seen from here: package witness finds it out, and mends it.
+// That cannot be seen from here: package backup finds it out, and mends it.
 //
 // A running member that can never see a quorum again, or that was removed, goes
 // back to waiting without ending its process. Its Client fails meanwhile.

@@ -173,7 +173,7 @@ func TestALoneCoordinatorRestartsFromItsLogAlone(t *testing.T) {
 	}
 }
 
-func TestACrashWhileConveningLosesNothing(t *testing.T) {
+func TestACrashWhileBootstrappingLosesNothing(t *testing.T) {
 	long.AndWithRace(t)
 	t.Parallel()
 	for _, step := range []string{"promised", "beginning an epoch", "switched to a new identity", "seated"} {

@@ -1,6 +1,6 @@
 package member
 
-// This file lets a majority convene without the others, with the store in their place: see the package's comment.
+// This file lets a majority bootstrap without the others, with the store in their place: see the package's comment.
 
 import (
 	"context"
@@ -37,7 +37,7 @@ func (s survey) majorityAround(name string) survey {
 	return around
 }
 
-// yields reports whether a member with a better claim is willing to convene.
+// yields reports whether a member with a better claim is willing to bootstrap.
 func (s survey) yields(name string) bool {
 	for _, other := range s {
 		if order := other.Disk.compare(s[name].Disk); other.Willing && (order > 0 || order == 0 && other.Name < name) {
@@ -57,7 +57,7 @@ func (s survey) grace() time.Duration {
 	return silentGrace
 }
 
-// A stopgap is what one member remembers, while it waits, of the chance to convene with only a majority.
+// A stopgap is what one member remembers, while it waits, of the chance to bootstrap with only a majority.
 type stopgap struct {
 	since   time.Time // it has had a majority around it; zero while it has none
 	retryAt time.Time // after the store has failed it, which leaves the turn to others
@@ -86,7 +86,7 @@ func (m *Member) tryMajority(ctx context.Context, s survey, own history, g *stop
 	select {
 	case standsIn := <-g.asking:
 		if g.asking = nil; standsIn {
-			return true, m.convene(ctx, around, own, s[m.cfg.Name].Cluster)
+			return true, m.bootstrap(ctx, around, own, s[m.cfg.Name].Cluster)
 		}
 		g.retryAt = time.Now().Add(2 * retryInterval)
 	case <-time.After(pollInterval):
@@ -99,7 +99,7 @@ func (m *Member) storeStandsIn(ctx context.Context, s survey) bool {
 	ctx, cancel := context.WithTimeout(ctx, 8*m.patience())
 	defer cancel()
 	answers, asked := make(chan error, len(s)+1), 1
-	go func() { answers <- m.checkWitnessed(ctx) }()
+	go func() { answers <- m.checkBackedUp(ctx) }()
 	for name, other := range s {
 		if name != m.cfg.Name && other.Claimed && other.Cluster == s[m.cfg.Name].Cluster {
 			asked++
@@ -114,9 +114,9 @@ func (m *Member) storeStandsIn(ctx context.Context, s survey) bool {
 	return false
 }
 
-// couldConveneWithout reports whether a leaderless member that gives up its identity would complete a waiting
+// couldBootstrapWithout reports whether a leaderless member that gives up its identity would complete a waiting
 // majority, while those that answer could elect nobody.
-func (s survey) couldConveneWithout(seats []Seat, coordinators int) bool {
+func (s survey) couldBootstrapWithout(seats []Seat, coordinators int) bool {
 	var voters, able int
 	for _, seat := range seats {
 		if !seat.Learner {

@@ -14,8 +14,8 @@ import (
 	"github.com/harborlight/fairshare/internal/sys/long"
 )
 
-// pretendWitnessed leaves an object in the store that looks like the ledger's copy. These tests run no witness.
-func (c *cluster) pretendWitnessed() {
+// pretendBackedUp leaves an object in the store that looks like the ledger's copy. These tests run no backup.
+func (c *cluster) pretendBackedUp() {
 	folder := filepath.Join(c.dir, "store", "ledger", "0000000001-0000000000000001")
 	c.must(os.MkdirAll(folder, 0o700))
 	c.must(os.WriteFile(filepath.Join(folder, "0000000000001-0000000000000.snapshot"), nil, 0o600))
@@ -24,7 +24,7 @@ func (c *cluster) pretendWitnessed() {
 func TestTwoCoordinatorsOfThreeOutlastARestartOfOne(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
-	c.pretendWitnessed()
+	c.pretendBackedUp()
 	a, b := c.nodes[0], c.nodes[1]
 	c.kill(c.nodes[2])
 	for _, n := range []*node{b, a} {
@@ -37,10 +37,10 @@ func TestTwoCoordinatorsOfThreeOutlastARestartOfOne(t *testing.T) {
 	c.check(c.nodes...)
 }
 
-func TestAMajorityConvenesWithoutAFrozenMemberWhichJoinsLater(t *testing.T) {
+func TestAMajorityBootstrapsWithoutAFrozenMemberWhichJoinsLater(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
-	c.pretendWitnessed()
+	c.pretendBackedUp()
 	nodes := c.byRole()
 	c.signal(syscall.SIGSTOP, nodes[0])
 	c.write(nodes[1], 5)
@@ -52,10 +52,10 @@ func TestAMajorityConvenesWithoutAFrozenMemberWhichJoinsLater(t *testing.T) {
 	c.check(c.nodes...)
 }
 
-func TestAMajorityConvenesIfOnlyTheMemberWithTheOlderLogReachesTheStore(t *testing.T) {
+func TestAMajorityBootstrapsIfOnlyTheMemberWithTheOlderLogReachesTheStore(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
-	c.pretendWitnessed()
+	c.pretendBackedUp()
 	c.check(c.nodes...)
 	older, fresher := c.nodes[0], c.nodes[1]
 	c.kill(older)
@@ -67,10 +67,10 @@ func TestAMajorityConvenesIfOnlyTheMemberWithTheOlderLogReachesTheStore(t *testi
 	c.check(older, fresher)
 }
 
-func TestAMemberWithoutTheStoreConvenesWithOneThatHasRestartedAndReachesIt(t *testing.T) {
+func TestAMemberWithoutTheStoreBootstrapsWithOneThatHasRestartedAndReachesIt(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
-	c.pretendWitnessed()
+	c.pretendBackedUp()
 	c.check(c.nodes...)
 	c.kill(c.nodes[0])
 	mount := filepath.Join(c.dir, "mount")
@@ -86,10 +86,10 @@ func TestAMemberWithoutTheStoreConvenesWithOneThatHasRestartedAndReachesIt(t *te
 }
 
 // Had the absent ones no seats, two of the three could go on, beside a second majority.
-func TestThreeOfFiveThatHaveConvenedNeedAllThree(t *testing.T) {
+func TestThreeOfFiveThatHaveBootstrappedNeedAllThree(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 5)
-	c.pretendWitnessed()
+	c.pretendBackedUp()
 	c.kill(c.nodes[3:]...)
 	c.write(c.nodes[0], 1)
 	c.kill(c.nodes...)
@@ -103,8 +103,8 @@ func TestThreeOfFiveThatHaveConvenedNeedAllThree(t *testing.T) {
 	c.check(c.nodes...)
 }
 
-// With honest disks a majority needs nothing of the store, so every write must last, whoever is missing when they convene.
-func TestMajoritiesThatConveneAtRandomLoseNothing(t *testing.T) {
+// With honest disks a majority needs nothing of the store, so every write must last, whoever is missing when they bootstrap.
+func TestMajoritiesThatBootstrapAtRandomLoseNothing(t *testing.T) {
 	long.AndWithRace(t)
 	t.Parallel()
 	seeds, _ := strconv.Atoi(os.Getenv("FAIRSHARE_TEST_SEEDS"))
@@ -113,7 +113,7 @@ func TestMajoritiesThatConveneAtRandomLoseNothing(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(uint64(seed), 1))
 			c := startCluster(t, 3+2*(seed%2))
-			c.pretendWitnessed()
+			c.pretendBackedUp()
 			stop := c.load(5 * time.Millisecond)
 			for range 6 {
 				c.kill(c.nodes...)
@@ -123,7 +123,7 @@ func TestMajoritiesThatConveneAtRandomLoseNothing(t *testing.T) {
 				c.start(most...)
 				if random.IntN(2) == 0 {
 					c.check(most...)
-				} else { // They may be anywhere in their convening.
+				} else { // They may be anywhere in their bootstrapping.
 					time.Sleep(time.Duration(random.IntN(1000)) * time.Millisecond)
 					c.start(nodes[len(most):]...)
 					time.Sleep(time.Duration(random.IntN(500)) * time.Millisecond)

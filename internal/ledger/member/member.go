@@ -13,7 +13,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/harborlight/fairshare/internal/ledger/witness"
+	"github.com/harborlight/fairshare/internal/ledger/backup"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
@@ -39,8 +39,8 @@ type Config struct {
 	Secret   string
 	Store    store.Store
 	Log      *slog.Logger
-	// Witnessed says that a witness will call TriedOpening, for which a restore then waits.
-	Witnessed bool
+	// BackedUp says that a backup will call TriedOpening, for which a restore then waits.
+	BackedUp bool
 	// TakeOver gives the cluster its replica and its ledger store. It is nil if the cluster has neither.
 	TakeOver func(context.Context) error `json:"-"`
 	// Restart is RestartProcess if the process is the member's own. If it is nil, a full disk ends the process.
@@ -98,12 +98,12 @@ type Member struct {
 	// changeMu makes a leader change the membership one step at a time.
 	changeMu sync.Mutex
 
-	mu          sync.Mutex
-	status      Status // all but what raft knows
-	raft        *raftNode
-	waiverUntil time.Time
-	waitBegan   time.Time // for its present or next identity
-	convening   witness.Convening
+	mu            sync.Mutex
+	status        Status // all but what raft knows
+	raft          *raftNode
+	waiverUntil   time.Time
+	waitBegan     time.Time // for its present or next identity
+	bootstrapping backup.Bootstrapping
 }
 
 // Start returns once this member has caught up and may answer. Until then it
@@ -136,7 +136,7 @@ func Start(ctx context.Context, cfg Config) (*Member, error) {
 
 	life, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	m.stop = stop
-	if r := disk.record; r.Claimed { // The store's gateways prove themselves while the members convene, and not afterwards.
+	if r := disk.record; r.Claimed { // The store's gateways prove themselves while the members bootstrap, and not afterwards.
 		go store.CheckClaim(store.Hurried(life), cfg.Store, r.Epoch.Cluster)
 	}
 	go func() {
@@ -190,12 +190,12 @@ func (m *Member) IsLeader() bool {
 	return m.status.Serving && m.raft.leads()
 }
 
-// Convening says how this member's epoch began. Its QuorumEnded is zero unless the member saw
+// Bootstrapping says how this member's epoch began. Its QuorumEnded is zero unless the member saw
 // that while it waited for its present identity, and so whenever it has joined as a learner.
-func (m *Member) Convening() witness.Convening {
+func (m *Member) Bootstrapping() backup.Bootstrapping {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.convening
+	return m.bootstrapping
 }
 
 // HandOver asks the member of that name to lead in this one's place. It may fail without a word.

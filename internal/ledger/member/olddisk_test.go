@@ -9,14 +9,14 @@ import (
 func TestADiskFromBeforeARestoreLosesToGoodOnes(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
-	c.pretendWitnessed()
+	c.pretendBackedUp()
 	c.kill(c.nodes...)
 	c.start(c.nodes...)
 	c.check(c.nodes...)
 	c.kill(c.nodes...)
 	putBack := c.backup(c.nodes[2])
 	c.wipe(c.nodes...)
-	clear(c.acked) // These tests run no witness.
+	clear(c.acked) // These tests run no backup.
 	c.start(c.nodes...)
 	c.awaitRefusal("ledger restore", c.nodes...)
 	c.must(member.Restore(t.Context(), secret, c.nodes[0].Member.Advertise, member.RestoreOrder{}))
@@ -31,7 +31,7 @@ func TestADiskFromBeforeARestoreLosesToGoodOnes(t *testing.T) {
 func TestALearnerKeepsItsOldLogUntilItHasCaughtUp(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
-	c.pretendWitnessed()
+	c.pretendBackedUp()
 	nodes := c.byRole()
 	c.write(nodes[0], 5)
 	c.check(nodes...)

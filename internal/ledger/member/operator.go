@@ -54,7 +54,7 @@ type RestoreOrder struct {
 }
 
 // Restore tells coordinators whose disks are all empty to become the cluster that their store belongs to. It returns
-// when they have convened, the former coordinators can no longer serve users, and the first try to read the store's copy has ended.
+// when they have bootstrapped, the former coordinators can no longer serve users, and the first try to read the store's copy has ended.
 func Restore(ctx context.Context, secret, address string, order RestoreOrder) error {
 	return instruct(ctx, secret, address, restorePath, order)
 }
@@ -72,7 +72,7 @@ func instruct(ctx context.Context, secret, address, path string, request any) er
 	}
 	for wait.Sleep(ctx, pollInterval) {
 		var status Status
-		err := c.call(ctx, address, statusPath, storeTimeout, struct{}{}, &status) // It is busy convening, and may be slow to answer.
+		err := c.call(ctx, address, statusPath, storeTimeout, struct{}{}, &status) // It is busy bootstrapping, and may be slow to answer.
 		switch {
 		case err != nil:
 			return fmt.Errorf("ask %s: %w", address, err)
@@ -95,7 +95,7 @@ func (m *Member) allowRestore(ctx context.Context, order RestoreOrder) error {
 			continue
 		}
 		if takesOver := order.TakeOver && m.cfg.TakeOver != nil; m.Status().Restoring || m.Status().Serving && (takesOver || order.FormerStopped) {
-			m.update(func(*Status) { m.convening.FormerStopped = m.convening.FormerStopped || order.FormerStopped }) // A restore may be waiting.
+			m.update(func(*Status) { m.bootstrapping.FormerStopped = m.bootstrapping.FormerStopped || order.FormerStopped }) // A restore may be waiting.
 			if takesOver {
 				return m.cfg.TakeOver(ctx)
 			}
@@ -103,7 +103,7 @@ func (m *Member) allowRestore(ctx context.Context, order RestoreOrder) error {
 		}
 		return fmt.Errorf("%s has data, so the coordinators need no restore: they catch up from the store once all are running", name)
 	}
-	if err := m.checkWitnessed(ctx); err != nil {
+	if err := m.checkBackedUp(ctx); err != nil {
 		return err
 	}
 	if m.cfg.TakeOver != nil {
@@ -114,12 +114,12 @@ func (m *Member) allowRestore(ctx context.Context, order RestoreOrder) error {
 	m.cfg.Log.Warn("ledger: the operator wants the cluster restored from the store")
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.status.Restore, m.status.Restoring, m.waiverUntil = true, m.cfg.Witnessed, time.Now().Add(waiverLifetime)
-	m.convening.FormerStopped = order.FormerStopped
+	m.status.Restore, m.status.Restoring, m.waiverUntil = true, m.cfg.BackedUp, time.Now().Add(waiverLifetime)
+	m.bootstrapping.FormerStopped = order.FormerStopped
 	return nil
 }
 
-// TriedOpening is witness.Config.Tried.
+// TriedOpening is backup.Config.Tried.
 func (m *Member) TriedOpening() { m.update(func(s *Status) { s.Restoring = false }) }
 
 func (m *Member) waive(ctx context.Context, names []string) error {

@@ -17,7 +17,7 @@ func restart(t *testing.T, dir string) *Member {
 	return m
 }
 
-func TestMessagesFromAnOvertakenConvenerAreRefused(t *testing.T) {
+func TestMessagesFromAnOvertakenBootstrapperAreRefused(t *testing.T) {
 	dir := t.TempDir()
 	m := restart(t, dir)
 	session := m.Status().Session
@@ -40,9 +40,9 @@ func TestMessagesFromAnOvertakenConvenerAreRefused(t *testing.T) {
 		t.Fatal("a restart made it forget its promise")
 	}
 	if !accepts(5) || m.begin(beginRequest{ID: 5}) != nil {
-		t.Fatal("it refused a convening in good order")
+		t.Fatal("it refused a bootstrap in good order")
 	}
 	if accepts(6) || m.begin(beginRequest{ID: 5}) == nil {
-		t.Fatal("it took part in a convening while it had an identity")
+		t.Fatal("it took part in a bootstrap while it had an identity")
 	}
 }

@@ -1,7 +1,7 @@
 package member
 
 // Without coordinators nobody can delete a crawl, and with `up` it is the crawls that fill their disk. So a member keeps room
-// for its database to grow into, and a file with enough for a new identity. It gives that up to convene, but not to join others that serve.
+// for its database to grow into, and a file with enough for a new identity. It gives that up to bootstrap, but not to join others that serve.
 
 import (
 	"context"

@@ -30,7 +30,7 @@ type Status struct {
 	Willing bool       `json:"willing,omitempty"` // it could begin an epoch with only a majority
 	Restore bool       `json:"restore,omitempty"` // the operator wants the store's cluster restored to empty disks
 
-	Restoring bool `json:"restoring,omitempty"` // it has taken such an order, and the witness has yet to try to carry that out
+	Restoring bool `json:"restoring,omitempty"` // it has taken such an order, and the backup has yet to try to carry that out
 
 	ID      uint64 `json:"id,omitempty"`    // its raft identity; zero while it waits
 	Leads   []Seat `json:"leads,omitempty"` // the membership, if it is the leader
@@ -142,9 +142,9 @@ func (s survey) claimedCluster() string {
 	return ""
 }
 
-// convener returns the member whose log a new epoch must begin with. Its error
+// bootstrapper returns the member whose log a new epoch must begin with. Its error
 // says why none may begin yet.
-func (s survey) convener(roster []string) (Status, error) {
+func (s survey) bootstrapper(roster []string) (Status, error) {
 	waived := s.waived()
 	if absent := s.absent(roster, waived); len(absent) > 0 {
 		return Status{}, fmt.Errorf("there is no quorum, so the ledger needs every coordinator, or most of them and the store; no answer from %s. "+
@@ -171,7 +171,7 @@ func (s survey) convener(roster []string) (Status, error) {
 	return best, s.checkComplete(best.Disk, waived)
 }
 
-// errMajorityLost is no obstacle if the store has witnessed the ledger.
+// errMajorityLost is no obstacle if the backup has the ledger.
 var errMajorityLost = errors.New("have lost their data, and a majority may have been alone in holding the latest writes; " +
 	"the store has no copy of the ledger, or does not answer. Restore a directory, or see `fairshare ledger override`")
 

@@ -20,13 +20,13 @@ func TestTheFreshestLogIsByEpochThenTermThenIndex(t *testing.T) {
 		"b": {"a": waiting("a", 1, 2, 99), "b": waiting("b", 1, 3, 11), "c": waiting("c", 1, 3, 10)},
 		"c": {"a": waiting("a", 1, 9, 99), "b": waiting("b", 1, 9, 99), "c": waiting("c", 2, 5, 10)},
 	} {
-		if got, err := s.convener([]string{"a", "b", "c"}); got.Name != want || err != nil {
+		if got, err := s.bootstrapper([]string{"a", "b", "c"}); got.Name != want || err != nil {
 			t.Errorf("got %q, %v, want %s", got.Name, err, want)
 		}
 	}
 }
 
-func TestNobodyConvenesWhileInDoubt(t *testing.T) {
+func TestNobodyBootstrapsWhileInDoubt(t *testing.T) {
 	for reason, spoil := range map[string]func(*Status){
 		"has not stopped":    func(s *Status) { s.Session = "" },
 		"has --peers":        func(s *Status) { s.Roster = []string{"c"} },
@@ -35,7 +35,7 @@ func TestNobodyConvenesWhileInDoubt(t *testing.T) {
 		a, c := waiting("a", 1, 1, 9), waiting("c", 1, 1, 1)
 		a.Claimed = true
 		spoil(&c)
-		_, err := survey{"a": a, "b": waiting("b", 1, 1, 1), "c": c}.convener(a.Roster)
+		_, err := survey{"a": a, "b": waiting("b", 1, 1, 1), "c": c}.bootstrapper(a.Roster)
 		if err == nil || !strings.Contains(err.Error(), reason) {
 			t.Errorf("got %v, want %q", err, reason)
 		}

@@ -24,7 +24,7 @@ const (
 	// not instantaneous, and a new leader may not have applied all its log yet.
 	hopelessChecks = 3
 	// If everyone is here and yet nobody leads for this long, whatever the
-	// reason, convening is the way out.
+	// reason, bootstrapping is the way out.
 	stalemate = 10 * time.Second
 )
 
@@ -76,12 +76,12 @@ func (m *Member) serve(life context.Context, id identity) error {
 }
 
 // callFirstElection spares a new epoch the election timeout. All its members have the same log, so its
-// convener stands as soon as a majority can vote. To a learner the prompt means nothing.
+// bootstrapper stands as soon as a majority can vote. To a learner the prompt means nothing.
 func (m *Member) callFirstElection(ctx context.Context, node *raftNode) {
 	roster := node.id.Epoch.Roster
 	ctx, cancel := context.WithTimeout(ctx, electionTimeout)
 	defer cancel()
-	for node.id.Epoch.Convener == m.cfg.Name && wait.Sleep(ctx, pollInterval/5) && !node.hasLeader() {
+	for node.id.Epoch.Bootstrapper == m.cfg.Name && wait.Sleep(ctx, pollInterval/5) && !node.hasLeader() {
 		if m.survey(ctx).electors() >= majority(len(roster)) && !node.hasLeader() {
 			node.campaign(ctx)
 		}
@@ -191,7 +191,7 @@ func (m *Member) watch(ctx context.Context, node *raftNode) error {
 		}
 		s := m.survey(ctx)
 		why := s.whyHopeless(node.id.ID, node.seats(), time.Since(began) < stalemate)
-		if why == "" && s.couldConveneWithout(node.seats(), len(m.cfg.Peers)) && m.storeStandsIn(ctx, s) {
+		if why == "" && s.couldBootstrapWithout(node.seats(), len(m.cfg.Peers)) && m.storeStandsIn(ctx, s) {
 			why = "those that answer can form a quorum only by convening"
 		}
 		hopeless++

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// silences remembers which guards let calls run out of time. Convening takes several surveys, and each would wait for them anew.
+// silences remembers which guards let calls run out of time. Bootstrapping takes several surveys, and each would wait for them anew.
 type silences struct {
 	mu       sync.Mutex
 	answered map[string]time.Time // by address: when it last answered or refused

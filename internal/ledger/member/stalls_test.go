@@ -63,7 +63,7 @@ func (w *network) relay(from, to net.Conn, made int64) {
 	}
 }
 
-// Without resets the members would hear nothing of each other, and in the end convene under new identities.
+// Without resets the members would hear nothing of each other, and in the end bootstrap under new identities.
 func TestMembersHearEachOtherAgainAfterACut(t *testing.T) {
 	long.AndWithRace(t)
 	t.Parallel()

@@ -136,7 +136,7 @@ func TestNoWrongBitInADatabasesRootHidesValues(t *testing.T) {
 	}
 }
 
-// isCopiedOver reports whether a member with this database, and the freshest log, convenes beside two sound ones.
+// isCopiedOver reports whether a member with this database, and the freshest log, bootstraps beside two sound ones.
 func isCopiedOver(h history, soundRevision int64) bool {
 	roster, s := []string{"a", "b", "c"}, survey{}
 	for _, name := range roster {
@@ -146,8 +146,8 @@ func isCopiedOver(h history, soundRevision int64) bool {
 		}
 		s[name] = Status{Name: name, Roster: roster, Session: name, Disk: disk}
 	}
-	convener, _ := s.convener(roster)
-	return convener.Name == "a"
+	bootstrapper, _ := s.bootstrapper(roster)
+	return bootstrapper.Name == "a"
 }
 
 func TestADatabaseThatHasAppliedFewerEntriesHidesNoValues(t *testing.T) {

@@ -1,6 +1,6 @@
 package member
 
-// This file is a member without an identity: it joins or convenes.
+// This file is a member without an identity: it joins or bootstraps.
 
 import (
 	"cmp"
@@ -26,7 +26,7 @@ const (
 	retryInterval = 500 * time.Millisecond // after a step that failed
 )
 
-// errSessionOver refuses a step of a convening that events have overtaken.
+// errSessionOver refuses a step of a bootstrap that events have overtaken.
 var errSessionOver = errors.New("this member is no longer waiting as it was")
 
 // await returns when the disk holds a new identity that has not run yet.
@@ -61,7 +61,7 @@ func (m *Member) await(ctx context.Context) (identity, error) {
 			if tried, err = m.tryMajority(ctx, s, *own, &short); tried {
 				pause = retryInterval / 2
 			} else {
-				pause, err = m.tryConvening(ctx, s, *own)
+				pause, err = m.tryBootstrap(ctx, s, *own)
 			}
 		}
 		if err == nil {
@@ -84,19 +84,19 @@ func (m *Member) noteQuorum(s survey) {
 	quorum, promised := majority(len(m.cfg.Peers)), m.status.Offered != 0 || m.status.ID != 0
 	switch {
 	case s.waiting() >= quorum:
-		m.convening.QuorumEnded = cmp.Or(m.convening.QuorumEnded, time.Now())
+		m.bootstrapping.QuorumEnded = cmp.Or(m.bootstrapping.QuorumEnded, time.Now())
 	case promised && len(s) >= quorum && len(s.leaders()) == 0: // The others are beginning the new epoch.
 	default:
-		m.convening.QuorumEnded = time.Time{}
+		m.bootstrapping.QuorumEnded = time.Time{}
 	}
 }
 
-// tryConvening begins an epoch if all are here and it falls to this member. After an
+// tryBootstrap begins an epoch if all are here and it falls to this member. After an
 // error it says how long to wait before the next try.
-func (m *Member) tryConvening(ctx context.Context, s survey, own history) (time.Duration, error) {
-	convener, err := s.convener(sortedNames(m.cfg.Peers))
+func (m *Member) tryBootstrap(ctx context.Context, s survey, own history) (time.Duration, error) {
+	bootstrapper, err := s.bootstrapper(sortedNames(m.cfg.Peers))
 	if errors.Is(err, errMajorityLost) {
-		if m.checkWitnessed(ctx) != nil {
+		if m.checkBackedUp(ctx) != nil {
 			return retryInterval, err
 		}
 		err = nil
@@ -104,8 +104,8 @@ func (m *Member) tryConvening(ctx context.Context, s survey, own history) (time.
 	if err != nil {
 		return pollInterval, err
 	}
-	cluster := convener.Cluster
-	if convener.Disk.Epoch == 0 {
+	cluster := bootstrapper.Cluster
+	if bootstrapper.Disk.Epoch == 0 {
 		cluster, err = m.clusterForEmptyDisks(ctx, s)
 		if errors.Is(err, errNeedsRestore) {
 			m.update(func(s *Status) { s.Waiting = err.Error() })
@@ -115,10 +115,10 @@ func (m *Member) tryConvening(ctx context.Context, s survey, own history) (time.
 			return retryInterval, err
 		}
 	}
-	if convener.Name != m.cfg.Name {
-		return pollInterval, fmt.Errorf("%s has the freshest log, and is to send it", convener.Name)
+	if bootstrapper.Name != m.cfg.Name {
+		return pollInterval, fmt.Errorf("%s has the freshest log, and is to send it", bootstrapper.Name)
 	}
-	return retryInterval / 2, m.convene(ctx, s, own, cluster)
+	return retryInterval / 2, m.bootstrap(ctx, s, own, cluster)
 }
 
 // awaitInstruction returns when the operator wants a restore, or it is time to ask the store again.
@@ -182,7 +182,7 @@ func (m *Member) adoptLocked(id identity, claimed bool, adopt func(identity, boo
 	m.update(func(s *Status) {
 		s.ID, s.Waiting = id.ID, "catching up"
 		s.Session, s.Disk, s.Offered, s.Waived, s.Restore, s.Willing = "", DiskStatus{}, 0, nil, false, false
-		m.convening.Overridden, m.convening.Doubtful = id.Epoch.Overridden, id.Epoch.Doubtful
+		m.bootstrapping.Overridden, m.bootstrapping.Doubtful = id.Epoch.Overridden, id.Epoch.Doubtful
 	})
 	return nil
 }
@@ -217,7 +217,7 @@ func (m *Member) join(ctx context.Context, s survey) error {
 	return m.adoptLocked(id, leader.Claimed, m.disk.tryOut)
 }
 
-// offer is the first step of convening. The database follows it on the wire.
+// offer is the first step of bootstrapping. The database follows it on the wire.
 type offer struct {
 	Session  string
 	Identity identity
@@ -236,9 +236,9 @@ func offerTimeout(size int64) time.Duration {
 	return 10*time.Second + time.Duration(size/2e6)*time.Second
 }
 
-// convene begins a new epoch, on all the surveyed members, from this one's log. The absent ones get
+// bootstrap begins a new epoch, on all the surveyed members, from this one's log. The absent ones get
 // seats that nobody ever takes, so that a quorum is still a majority of all, unless the operator has given them up.
-func (m *Member) convene(ctx context.Context, s survey, own history, cluster string) error {
+func (m *Member) bootstrap(ctx context.Context, s survey, own history, cluster string) error {
 	self := s[m.cfg.Name]
 	absent := s.absent(self.Roster, s.waived())
 	next := epoch{
@@ -247,7 +247,7 @@ func (m *Member) convene(ctx context.Context, s survey, own history, cluster str
 	}
 	// etcd drops the first entry of a long log without a database before it tells raft that it has applied any, and a campaign in between makes raft panic.
 	if own.Index > 0 || len(own.Entries) == 0 {
-		next.Convener = self.Name
+		next.Bootstrapper = self.Name
 	}
 	var seats, vacant []Seat
 	for _, name := range sortedNames(s) {

@@ -19,7 +19,7 @@ func (s *State) PrepareLoad(entries []kv.Entry, revision int64) (func(time.Time)
 		s.config.Retirements.Loaded(s.Catalog.retired.GetNewest())
 		s.Backup.noteChange(now, revision) // deletions leave no trace in a snapshot
 		if s.Backup.record.GetEpoch() > 1 {
-			s.Workers.noteConvening(now)
+			s.Workers.noteBootstrap(now)
 		}
 	}, err
 }

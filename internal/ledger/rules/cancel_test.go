@@ -54,10 +54,10 @@ func TestACancelledCrawlGetsAFewHoldersWhichMayOnlyCount(t *testing.T) {
 
 func TestACancelledCrawlGetsNoHolderUntilTheStoreHasTheCancel(t *testing.T) {
 	b := newBook(t, 10)
-	witness := func() {
-		record, err := proto.Marshal(&wire.WitnessRecord{Witnessed: b.revision})
+	backup := func() {
+		record, err := proto.Marshal(&wire.BackupRecord{Witnessed: b.revision})
 		b.check(err)
-		b.write(kv.Txn{Then: []kv.Write{{Key: rules.WitnessKey, Value: record}}})
+		b.write(kv.Txn{Then: []kv.Write{{Key: rules.BackupKey, Value: record}}})
 	}
 	b.do(b.renewal("a"))
 	id := b.submit("tenant")
@@ -66,13 +66,13 @@ func TestACancelledCrawlGetsNoHolderUntilTheStoreHasTheCancel(t *testing.T) {
 	b.do(func(s *rules.State, t *rules.Tx) {
 		s.Workers.Commit(t, head.Holder, []*wire.Commit{c}, make([]*wire.CommitResult, 1), true)
 	})
-	witness()
+	backup()
 	b.do(func(s *rules.State, t *rules.Tx) { b.check(s.Crawls.Cancel(t, id)) })
 	if b.adoptOrphans(); b.crawl(id).Head.Holder != "" {
 		t.Fatal("it has got a holder while the store is away")
 	}
 	changed := b.Workers.OrphansChanged()
-	witness()
+	backup()
 	select {
 	case <-changed:
 		b.adoptOrphans()

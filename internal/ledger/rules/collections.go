@@ -178,8 +178,8 @@ func (s *Collections) describeCollection(record *wire.CollectionRecord) Collecti
 		}
 	}
 	for _, id := range unended {
-		if have.Crawls++; s.crawls.witnessedHead(s.crawls.byID[id]) != nil {
-			have.Bytes += s.crawls.witnessedHead(s.crawls.byID[id]).GetPosition().GetArchiveBytes()
+		if have.Crawls++; s.crawls.backedUpHead(s.crawls.byID[id]) != nil {
+			have.Bytes += s.crawls.backedUpHead(s.crawls.byID[id]).GetPosition().GetArchiveBytes()
 		}
 	}
 	return Collection{record, max(0, have.Crawls-stale.Crawls), max(0, have.Bytes-stale.Bytes), have.First, have.Last}

@@ -46,8 +46,8 @@ func (s *Workers) commit(t *Tx, lease *leaseState, commit *wire.Commit) *wire.Co
 	head := copyHead(c.head)
 	advances := commit.Position != nil && !samePosition(commit.Position, head.Position)
 	// A holder may know of commits, seals and edits that the ledger has lost. Until it has looked, it can only let go.
-	convened, onlyLetsGo := s.backup.epoch() > 1 && commit.Epoch != s.backup.epoch(), commit.Position == nil && commit.Ending == wire.Ending_RELEASE
-	if repeats := commit.Position != nil && !advances; convened && !repeats && !onlyLetsGo {
+	bootstrapped, onlyLetsGo := s.backup.epoch() > 1 && commit.Epoch != s.backup.epoch(), commit.Position == nil && commit.Ending == wire.Ending_RELEASE
+	if repeats := commit.Position != nil && !advances; bootstrapped && !repeats && !onlyLetsGo {
 		return &wire.CommitResult{Rejected: true, Convened: true, Why: "the coordinators have convened"}
 	}
 	if advances {

@@ -19,7 +19,7 @@ import (
 
 // Crawl is a crawl at one revision. It shares memory with the State, so nothing
 // that it points to may be changed. Its progress, its files and whether it has finished
-// are as the store has witnessed them, and so can be shown to users.
+// are as the backup has them, and so can be shown to users.
 type Crawl struct {
 	ID            string
 	Version       int64 // of its assignment
@@ -27,9 +27,9 @@ type Crawl struct {
 	Spec          crawl.Spec // within the tenant's bounds
 	Head          *wire.Head
 	Files         []*wire.SealedFile // and volumes of them, in the archive's order
-	UnshownSince  int64              // the earliest SealedUnix of the files that the store has yet to witness, or zero
-	Unwitnessed   bool               // the store has yet to witness its state or its settings
-	Growing       bool               // it is cancelled, but the store has yet to witness its last pages
+	UnshownSince  int64              // the earliest SealedUnix of the files that the backup lacks, or zero
+	NotBackedUp   bool               // the backup lacks its state or its settings
+	Growing       bool               // it is cancelled, but the backup lacks its last pages
 	Recovering    bool               // it has saved no page since it lost a holder
 	QueuePosition int                // from 1 while it is queued
 
@@ -60,10 +60,10 @@ func (c Crawl) HasChangeKey(key string) bool {
 // ErrNoCrawl is the ErrNotFound of crawls.
 var ErrNoCrawl = fmt.Errorf("crawl %w", ErrNotFound)
 
-// Unshown is Crawl for a caller that shows nobody the result, which therefore need not be witnessed.
+// Unshown is Crawl for a caller that shows nobody the result, which therefore need not be backed up.
 func (s *Crawls) Unshown(id string) (Crawl, error) {
 	c := s.byID[id]
-	if c == nil || s.witnessedHead(c) != nil {
+	if c == nil || s.backedUpHead(c) != nil {
 		return s.Get(id)
 	}
 	latest := Crawl{ID: id, Record: c.record, Spec: s.boundSpec(c), Head: c.head, Files: s.storage.files[id], Relabelled: s.catalog.root.GetRelabelled()}
@@ -76,20 +76,20 @@ func (s *Crawls) Get(id string) (Crawl, error) {
 	if c == nil {
 		return s.catalog.absent(id)
 	}
-	witnessed := s.witnessedHead(c)
-	if witnessed == nil {
-		return Crawl{}, errUnwitnessed
+	backedUp := s.backedUpHead(c)
+	if backedUp == nil {
+		return Crawl{}, errNotBackedUp
 	}
-	head := shownHead(c, witnessed)
+	head := shownHead(c, backedUp)
 	result := Crawl{
 		ID: id, Version: s.workers.version(c), Record: s.shownRecord(c), Spec: s.boundSpec(c), Head: head, Files: s.shownFiles(id, head),
-		Token: witnessed.last.Token, Recovering: c.recovery != nil,
+		Token: backedUp.last.Token, Recovering: c.recovery != nil,
 	}
 	if failpoint.On("show-new-holder") {
 		result.Token = c.head.Token
 	}
 	result.Growing = !s.Showable(id) && !onlyCounts(head.Position, c.head.Position)
-	result.Unwitnessed = !s.backup.HasWitnessed(s.keys.stamps[keyCrawl+id].revision) && !s.hidesStop(c)
+	result.NotBackedUp = !s.backup.Has(s.keys.stamps[keyCrawl+id].revision) && !s.hidesStop(c)
 	if c.spec.IsImport() && c.state().Ended() && (s.hidesStop(c) || result.Growing) { // Its unindexed files are dated by its end.
 		result.UnshownSince = c.record.Finished / int64(time.Second)
 	}
@@ -98,7 +98,7 @@ func (s *Crawls) Get(id string) (Crawl, error) {
 			result.UnshownSince = min(cmp.Or(result.UnshownSince, file.SealedUnix), file.SealedUnix)
 		}
 	}
-	if lease := s.workers.leases[witnessed.last.Holder]; lease != nil {
+	if lease := s.workers.leases[backedUp.last.Holder]; lease != nil {
 		result.Worker = lease.Lease.Name
 	}
 	if c.state() == crawl.Queued {

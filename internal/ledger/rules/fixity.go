@@ -199,7 +199,7 @@ func (c Copyables) Equal(other Copyables) bool {
 	return slices.Equal(c.Files, other.Files) && slices.Equal(c.Imported, other.Imported)
 }
 
-// Copyables returns those of the crawls in the ledger that have any, whether or not the store has witnessed them.
+// Copyables returns those of the crawls in the ledger that have any, whether or not the backup has them.
 func (s *Checks) Copyables() map[string]Copyables {
 	all := map[string]Copyables{}
 	for id, c := range s.crawls.byID {

@@ -28,14 +28,14 @@ const (
 // A Term is one coordinator's time as leader.
 type Term struct {
 	// Epoch is larger for each new term, and fences its transactions. It is not the epoch of
-	// packages member and witness, which changes only when the coordinators convene.
+	// packages member and backup, which changes only when the coordinators bootstrap.
 	Epoch  int64
 	number int64 // one more than the last term's
 	// follows is set if this coordinator saw the last leader at work, and so knows that no term is missing.
 	follows bool
 }
 
-// IsFirst reports whether there has been no other since the coordinators convened.
+// IsFirst reports whether there has been no other since the coordinators bootstrapped.
 func (t Term) IsFirst() bool { return t.number == 1 }
 
 // Lead makes the coordinator at address the leader, and returns its term's number for Term.
@@ -59,8 +59,8 @@ func (s *Workers) Leader() (address string, epoch int64) {
 	return s.leader.GetAddress(), s.backup.globalRevision(s.keys.stamps[keyLeader].revision)
 }
 
-// ConvenedSince reports whether the coordinators have convened since the term of that epoch began.
-func (s *Workers) ConvenedSince(epoch int64) bool { return s.backup.fromEarlierEpoch(epoch) }
+// BootstrappedSince reports whether the coordinators have bootstrapped since the term of that epoch began.
+func (s *Workers) BootstrappedSince(epoch int64) bool { return s.backup.fromEarlierEpoch(epoch) }
 
 // Pulse is a write that changes nothing. It tells the leader that writes get through.
 // It carries a census, by which a coordinator can tell that its disk has lost a key.

@@ -49,11 +49,11 @@ func (s *Workers) RenewReply(request *wire.RenewRequest, expired bool, now time.
 		TtlMs: timing.ShortTTL.Milliseconds(), Expired: expired, Replaced: lease != nil && lease.replaced,
 		Generation: s.storage.Generation(), RoundMs: int64(1000 * s.crawls.count("", crawl.Running) / commitsPerSecond),
 	}
-	// A restore waits only timing.ShortTTL for what the store has not witnessed.
-	reply.Witnessed = lease != nil && s.backup.HasWitnessed(lease.begun)
-	if reply.Witnessed && lease.isStarved() && s.backup.HasWitnessed(lease.starvedAt) {
+	// A restore waits only timing.ShortTTL for what the backup lacks.
+	reply.Witnessed = lease != nil && s.backup.Has(lease.begun)
+	if reply.Witnessed && lease.isStarved() && s.backup.Has(lease.starvedAt) {
 		reply.TtlMs = timing.StarvedTTL.Milliseconds()
-	} else if reply.Witnessed && lease.Lease.Strained%2 == 1 && s.backup.HasWitnessed(lease.strainedAt) {
+	} else if reply.Witnessed && lease.Lease.Strained%2 == 1 && s.backup.Has(lease.strainedAt) {
 		reply.TtlMs = timing.LeaseTTL.Milliseconds()
 	}
 	reply.Epoch, reply.FormerEndedMs = s.backup.epoch(), now.Sub(s.reloaded).Milliseconds()
@@ -194,15 +194,15 @@ func (s *Workers) Leases() (leases []*wire.LeaseRecord, changed <-chan struct{})
 	return leases, s.leasesChanged.Next()
 }
 
-// UnwitnessedLeases returns those that the store has yet to hold. A change is one of Leases.
-func (s *Workers) UnwitnessedLeases() map[string]bool {
-	unwitnessed := map[string]bool{}
+// LeasesNotBackedUp returns those that the store has yet to hold. A change is one of Leases.
+func (s *Workers) LeasesNotBackedUp() map[string]bool {
+	notBackedUp := map[string]bool{}
 	for id, lease := range s.leases {
-		if !s.backup.HasWitnessed(lease.begun) {
-			unwitnessed[id] = true
+		if !s.backup.Has(lease.begun) {
+			notBackedUp[id] = true
 		}
 	}
-	return unwitnessed
+	return notBackedUp
 }
 
 // HeldBySilent counts the partitions of workers that have probably died.

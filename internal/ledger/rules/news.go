@@ -79,8 +79,8 @@ func (s *Crawls) Running(n int, before string) []Progress {
 	for i, id := range ids {
 		c := s.byID[id]
 		running[i] = Progress{Crawl: id, Position: c.head.GetPosition()}
-		if witnessed := s.witnessedHead(c); witnessed != nil {
-			running[i].Position = witnessed.Position
+		if backedUp := s.backedUpHead(c); backedUp != nil {
+			running[i].Position = backedUp.Position
 		}
 		if c.recovery != nil {
 			running[i].LostAt = c.recovery.From
@@ -97,7 +97,7 @@ type Totals struct {
 	Workers, Slots, MaxRunning int
 	Keys                       int
 	Unsealed                   int64         // bytes of all archives
-	WitnessLag                 time.Duration // for how long changes have waited without the witness making progress
+	BackupLag                  time.Duration // for how long changes have waited without the backup making progress
 	Orphans                    int           // partitions that wait for a new holder
 	Fixity                     FixityTotals
 }

@@ -15,7 +15,7 @@ import (
 // Seal swaps the first unsealed spans of an archive, or those of a gap, for a file.
 // It needs no lease and no floor: committed bytes never change, so whoever copies them
 // makes a true file, and only one file can begin at each place. That holds within an
-// epoch: a job from before the coordinators convened may have copied commits that are lost.
+// epoch: a job from before the coordinators bootstrapped may have copied commits that are lost.
 // It reports whether the file is no part of the archive and never can be, so that it may be deleted.
 func (s *Storage) Seal(t *Tx, request *wire.SealRequest) (useless bool, err error) {
 	if request.Gap != nil {
@@ -33,7 +33,7 @@ func (s *Storage) Seal(t *Tx, request *wire.SealRequest) (useless bool, err erro
 		return false, nil // an earlier try may have landed
 	}
 	if c == nil { // it may have been retired since an earlier try landed
-		return s.catalog.isDeleted(t, request.Crawl) && s.backup.HasWitnessed(t.stamps[keyDeleted+request.Crawl].revision), nil
+		return s.catalog.isDeleted(t, request.Crawl) && s.backup.Has(t.stamps[keyDeleted+request.Crawl].revision), nil
 	}
 	head := copyHead(c.head)
 	filled := slices.IndexFunc(head.Gaps, func(g *wire.Gap) bool { return g.Start == file.Start && g.Length == file.Length })
@@ -61,8 +61,8 @@ func (s *Storage) Seal(t *Tx, request *wire.SealRequest) (useless bool, err erro
 	return false, nil
 }
 
-// merge replaces files by their volume, provided that the store has witnessed them. Users are
-// shown only witnessed files, and could not be shown half a volume.
+// merge replaces files by their volume, provided that the backup has them. Users are
+// shown only backed-up files, and could not be shown half a volume.
 func (s *Storage) merge(t *Tx, request *wire.SealRequest) {
 	id := request.Crawl
 	if s.crawls.crawl(t, id) == nil || s.crawls.logged[id] == nil || s.backup.fromEarlierEpoch(request.Epoch) {
@@ -72,7 +72,7 @@ func (s *Storage) merge(t *Tx, request *wire.SealRequest) {
 		key := fileKey(id, part.Start)
 		t.depend(key)
 		present := slices.ContainsFunc(s.files[id], func(f *wire.SealedFile) bool { return f.Object == part.Object })
-		if !present || !s.backup.HasWitnessed(t.stamps[key].revision) {
+		if !present || !s.backup.Has(t.stamps[key].revision) {
 			return
 		}
 	}

@@ -63,9 +63,9 @@ func (s *Workers) placeAmong(t *Tx, head *wire.Head, eligible func(*leaseState) 
 // The decision does not depend on the chosen lease: should that have just ended,
 // the partition is an orphan like the others that it held.
 func (s *Workers) place(t *Tx, head *wire.Head, eligible func(*leaseState) bool) *leaseState {
-	// Crawls with long delays get no host on a worker that the store has not witnessed, and it may be away for long.
-	if !s.backup.HasWitnessed(s.backup.lastChange) && t.env.Now.Sub(s.backup.since) > timing.SilentAfter {
-		if lease := s.choose(t, head, func(l *leaseState) bool { return s.backup.HasWitnessed(l.begun) && eligible(l) }); lease != nil {
+	// Crawls with long delays get no host on a worker that the backup lacks, and it may be away for long.
+	if !s.backup.Has(s.backup.lastChange) && t.env.Now.Sub(s.backup.since) > timing.SilentAfter {
+		if lease := s.choose(t, head, func(l *leaseState) bool { return s.backup.Has(l.begun) && eligible(l) }); lease != nil {
 			return lease
 		}
 	}

@@ -1,6 +1,6 @@
 package rules
 
-// Users are shown each crawl's witnessed head, which a coordinator keeps only in memory. One that has restarted
+// Users are shown each crawl's backed-up head, which a coordinator keeps only in memory. One that has restarted
 // while the store is away lacks those of the crawls that have changed since, so it learns them from another.
 
 import (
@@ -12,14 +12,14 @@ import (
 // maxRecalled bounds a request.
 const maxRecalled = 500
 
-// Forgotten returns some of the crawls that cannot be shown for lack of their witnessed heads.
+// Forgotten returns some of the crawls that cannot be shown for lack of their backed-up heads.
 func (s *Crawls) Forgotten() *wire.Recollections {
 	asked := &wire.Recollections{Group: s.backup.record.GetGroup(), Witnessed: s.backup.revision()}
-	if asked.Witnessed == 0 || s.backup.HasWitnessed(s.keys.loaded) {
+	if asked.Witnessed == 0 || s.backup.Has(s.keys.loaded) {
 		return asked
 	}
 	for id, c := range s.byID { // in a new order each time
-		if s.witnessedHead(c) == nil && len(asked.Crawls) < maxRecalled {
+		if s.backedUpHead(c) == nil && len(asked.Crawls) < maxRecalled {
 			asked.Crawls = append(asked.Crawls, &wire.Recollection{Crawl: id, Changed: s.keys.stamps[keyHead+id].revision})
 		}
 	}
@@ -39,10 +39,10 @@ func (s *Crawls) Recall(asked *wire.Recollections) *wire.Recollections {
 	known := &wire.Recollections{Group: asked.Group, Witnessed: asked.Witnessed}
 	for _, r := range asked.Crawls {
 		c := s.recalled(asked, r)
-		if c == nil || s.witnessedHead(c) == nil {
+		if c == nil || s.backedUpHead(c) == nil {
 			continue
 		}
-		head := s.witnessedHead(c)
+		head := s.backedUpHead(c)
 		r = &wire.Recollection{Crawl: r.Crawl, Changed: r.Changed, Head: head.Head, Last: head.last, Stopped: s.backup.stopping[c.id]}
 		for _, h := range c.heads {
 			if h.from <= r.Stopped {
@@ -54,11 +54,11 @@ func (s *Crawls) Recall(asked *wire.Recollections) *wire.Recollections {
 	return known
 }
 
-// Learn takes another coordinator's Recall, which holds until the witness moves on. It changes the State.
+// Learn takes another coordinator's Recall, which holds until the backup moves on. It changes the State.
 func (s *Crawls) Learn(known *wire.Recollections) {
 	for _, r := range known.GetCrawls() {
 		c := s.recalled(known, r)
-		if c == nil || s.witnessedHead(c) != nil {
+		if c == nil || s.backedUpHead(c) != nil {
 			continue
 		}
 		learnt := []pastHead{{Head: r.Head, last: r.Last, from: known.Witnessed, until: known.Witnessed + 1}}

@@ -40,7 +40,7 @@ func (s *Schedules) stageOf(schedule Schedule, now time.Time) runStage {
 	switch runs := schedule.Runs; {
 	case runs.Name == "":
 		return runUnnamed
-	case !s.backup.HasWitnessed(s.keys.stamps[keyRuns+schedule.ID].revision):
+	case !s.backup.Has(s.keys.stamps[keyRuns+schedule.ID].revision):
 		return runNamed
 	case runs.NamedIn == s.backup.epoch() && runs.Name < CrawlIDPrefix(now.Add(-nameLife)): // Nobody can have seen it.
 		return runUnnamed
@@ -104,7 +104,7 @@ func (a *Admission) makeRun(s Schedule, id string) (made string, err error) {
 	switch {
 	case a.schedules.stageOf(s, a.t.env.Now) == runReady:
 		return s.Runs.Name, a.submitRun(s, s.Runs.Name)
-	case a.backup.HasWitnessed(a.keys.revision + 1): // There is no witness to wait for.
+	case a.backup.Has(a.keys.revision + 1): // There is no backup to wait for.
 		return id, a.submitRun(s, id)
 	}
 	return "", a.dryRun(func(a *Admission) error { return a.submitRun(s, id) })

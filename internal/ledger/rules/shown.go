@@ -11,29 +11,29 @@ import (
 )
 
 // hidesStop reports whether a crawl that has finished or paused is still shown as running. A pause
-// waits only for the commits before it, since crawls are also paused for a full store, which can witness nothing.
+// waits only for the commits before it, since crawls are also paused for a full store, which can back up nothing.
 func (s *Crawls) hidesStop(c *crawlState) bool {
 	stopped := s.backup.stopping[c.id]
-	if s.backup.HasWitnessed(stopped) {
+	if s.backup.Has(stopped) {
 		return false
 	}
-	// Without a witnessed head readers must wait, as an earlier epoch may have shown the state.
-	head := s.witnessedHead(c)
+	// Without a backed-up head readers must wait, as an earlier epoch may have shown the state.
+	head := s.backedUpHead(c)
 	return head != nil && (c.state() == crawl.Finished || slices.ContainsFunc(c.heads, func(h pastHead) bool {
 		return h.from <= stopped && h.GetPosition().GetSequence() > head.GetPosition().GetSequence()
 	}))
 }
 
-// othersMayHideStop reports whether a stopped crawl may be shown as running, now or once the witness moves on,
+// othersMayHideStop reports whether a stopped crawl may be shown as running, now or once the backup moves on,
 // by a head that this coordinator has missed, as it does in a restart.
 func (s *Crawls) othersMayHideStop(c *crawlState) bool {
 	stopped := s.backup.stopping[c.id]
-	if s.backup.HasWitnessed(stopped) || s.witnessedHead(c) != nil {
+	if s.backup.Has(stopped) || s.backedUpHead(c) != nil {
 		return false
 	}
-	// Until an epoch has been witnessed, its record is the one that opened it. Its first snapshot
+	// Until an epoch has been backed up, its record is the one that opened it. Its first snapshot
 	// will have every stop before that, and nothing of those crawls is shown until then.
-	return s.backup.revision() > 0 || stopped > s.keys.stamps[WitnessKey].revision
+	return s.backup.revision() > 0 || stopped > s.keys.stamps[BackupKey].revision
 }
 
 // hiddenStops counts the stopped crawls that any coordinator may show as running: by tenant, and all under "". They
@@ -52,17 +52,17 @@ func (s *Crawls) hiddenStops() map[string]int {
 	return counts
 }
 
-// witnessedHead returns nil if this State never saw the witnessed head, or has dropped it.
-func (s *Crawls) witnessedHead(c *crawlState) *pastHead {
-	witnessed := s.backup.revision()
-	i := slices.IndexFunc(c.heads, func(h pastHead) bool { return h.from <= witnessed && witnessed < h.until })
+// backedUpHead returns nil if this State never saw the backed-up head, or has dropped it.
+func (s *Crawls) backedUpHead(c *crawlState) *pastHead {
+	backedUp := s.backup.revision()
+	i := slices.IndexFunc(c.heads, func(h pastHead) bool { return h.from <= backedUp && backedUp < h.until })
 	if i < 0 {
 		return nil
 	}
 	return &c.heads[i]
 }
 
-// shownRecord says that a crawl is running until the commit that finished or paused it is witnessed.
+// shownRecord says that a crawl is running until the commit that finished or paused it is backed up.
 func (s *Crawls) shownRecord(c *crawlState) *wire.CrawlRecord {
 	if !s.hidesStop(c) {
 		return c.record
@@ -99,14 +99,14 @@ func (s *Crawls) shownList(query Query) sortedSet {
 	return ids.last(query.Limit+1, query.Before)
 }
 
-// Showable reports whether a crawl can be described without waiting for the witness. One
+// Showable reports whether a crawl can be described without waiting for the backup. One
 // that was just cancelled is worth the wait, because users take its counts for final.
 func (s *Crawls) Showable(id string) bool {
 	c := s.byID[id]
 	if c == nil {
 		return true
 	}
-	head := s.witnessedHead(c)
+	head := s.backedUpHead(c)
 	return head != nil && (c.state() != crawl.Cancelled || samePosition(head.Position, c.head.Position))
 }
 

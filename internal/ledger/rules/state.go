@@ -101,8 +101,8 @@ func (s *State) Totals(now time.Time) Totals {
 		Revision: s.keys.revision, Crawls: map[crawl.State]int{}, Paused: map[string]int{}, Fixity: s.Checks.fixityTotals(now),
 		Workers: len(s.Workers.newest), Slots: s.Workers.slots, MaxRunning: s.Queue.maxRunning(), Keys: len(s.keys.stamps), Orphans: len(s.Workers.orphans), Unsealed: s.Storage.unsealed,
 	}
-	if !s.Backup.HasWitnessed(s.Backup.lastChange) {
-		totals.WitnessLag = now.Sub(s.Backup.since)
+	if !s.Backup.Has(s.Backup.lastChange) {
+		totals.BackupLag = now.Sub(s.Backup.since)
 	}
 	for _, id := range s.Crawls.lists[listKey{"", crawl.Paused}] {
 		totals.Paused[s.Crawls.byID[id].record.Reason]++

@@ -19,7 +19,7 @@ func (s *Collections) ChangedIndexes(after int64) (changed []*wire.CollectionRec
 			changed = append(changed, c)
 		}
 	}
-	return changed, min(s.keys.revision, s.backup.revision()) // A finish is shown only once it is witnessed.
+	return changed, min(s.keys.revision, s.backup.revision()) // A finish is shown only once it is backed up.
 }
 
 // HasTable reports whether the collection with an id has a table, or a backlog that is stored under such a name.

@@ -111,7 +111,7 @@ func (t *Tx) writes(key string) bool {
 	return slices.ContainsFunc(t.txn.Then, func(w kv.Write) bool { return w.Key == key })
 }
 
-// NoteReencrypted has the old values removed from the coordinators' disks, and from the witness's objects.
+// NoteReencrypted has the old values removed from the coordinators' disks, and from the backup's objects.
 func (t *Tx) NoteReencrypted() { t.touch(ReencryptedKey) }
 
 // Within makes a decision that stands only during a term, or fails with ErrDeposed.

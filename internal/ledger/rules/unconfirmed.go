@@ -91,7 +91,7 @@ func (s *State) AsUsersChange(t *Tx, owner string, decide func() error) error {
 	for _, w := range t.txn.Then[first:] {
 		if altered := s.alteredBy(w, owner); len(altered.Subjects) > 0 {
 			key := keyUnconfirmed + altered.Tenant + "\x00" + w.Key
-			if earlier := s.Backup.changeNotes[altered.Tenant][key]; !s.Backup.HasWitnessed(earlier.revision) { // The new note stands for both.
+			if earlier := s.Backup.changeNotes[altered.Tenant][key]; !s.Backup.Has(earlier.revision) { // The new note stands for both.
 				for _, subject := range earlier.altered.Subjects {
 					if !slices.Contains(altered.Subjects, subject) {
 						altered.Subjects = append(altered.Subjects, subject)
@@ -130,9 +130,9 @@ func written[M proto.Message](w write, message M) M {
 }
 
 // KeepChangeNotes adds the notes among the entries to the values of a new epoch, whose first snapshot will confirm those changes.
-func KeepChangeNotes(values map[string][]byte, entries []kv.Entry, witnessed int64) {
+func KeepChangeNotes(values map[string][]byte, entries []kv.Entry, backedUp int64) {
 	for _, e := range entries {
-		if kindOf(e.Key) == keyUnconfirmed && e.Revision > witnessed {
+		if kindOf(e.Key) == keyUnconfirmed && e.Revision > backedUp {
 			values[e.Key] = e.Value
 		}
 	}
@@ -164,7 +164,7 @@ func (s *Backup) LastUnconfirmed(shown Shown) Mark {
 func (s *Backup) ForgetConfirmed(t *Tx) {
 	for _, notes := range s.changeNotes {
 		for key, note := range notes {
-			if s.HasWitnessed(note.revision) && len(t.txn.Then) < KeysPerTxn && !t.Full() {
+			if s.Has(note.revision) && len(t.txn.Then) < KeysPerTxn && !t.Full() {
 				t.depend(key)
 				t.delete(key)
 			}

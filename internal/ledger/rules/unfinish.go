@@ -1,6 +1,6 @@
 package rules
 
-// A crawl is shown as running until the store has witnessed its finish, and a crawl that is shown as running
+// A crawl is shown as running until the backup has its finish, and a crawl that is shown as running
 // can be changed. Such a change takes the finish back, and so acts as if it had come just before the last commit.
 
 import (
@@ -12,17 +12,17 @@ import (
 
 // hasEndedForGood is false while a crawl could yet need its log or its seeds.
 func (s *Crawls) hasEndedForGood(c *crawlState) bool {
-	return c.state().Ended() && s.backup.HasWitnessed(s.backup.stopping[c.id])
+	return c.state().Ended() && s.backup.Has(s.backup.stopping[c.id])
 }
 
 // unfinished returns a finished crawl as if it were running, or nil if any coordinator may have shown the finish.
 // One that has not seen it happen cannot know, since the record may have been written again.
 func (s *Crawls) unfinished(t *Tx, c *crawlState) *crawlState {
 	finished := s.backup.stopping[c.id]
-	if c.state() != crawl.Finished || finished <= s.keys.loaded || s.backup.HasWitnessed(finished) {
+	if c.state() != crawl.Finished || finished <= s.keys.loaded || s.backup.Has(finished) {
 		return nil
 	}
-	t.depend(WitnessKey)
+	t.depend(BackupKey)
 	running := *c
 	running.record = proto.CloneOf(c.record)
 	running.record.State, running.record.Reason = string(crawl.Running), ""

@@ -63,7 +63,7 @@ func (s *Collections) lacksInBacklog(c *crawlState) bool {
 	return s.hasBacklog(c) && c.head.BacklogMark == ""
 }
 
-// awaitsBacklog is lacksInBacklog for a crawl that is being deleted. A full store witnesses no end, and deleting must still make room in it.
+// awaitsBacklog is lacksInBacklog for a crawl that is being deleted. A full store backs up no end, and deleting must still make room in it.
 func (s *Collections) awaitsBacklog(id string) bool {
 	c := s.crawls.logged[id]
 	return c != nil && s.lacksInBacklog(c) && s.crawls.hasEndedForGood(c)
@@ -122,7 +122,7 @@ func (s *Collections) LocateBacklog(id string) (*wire.CollectionManifest, error)
 	m := &wire.CollectionManifest{Backlog: b.GetList(), BacklogMark: markOf(record, b)}
 	for id, c := range s.crawls.logged {
 		if s.hasBacklog(c) && c.record.Collection == record.Id && c.state().Ended() && s.isSignedIn(c) == signedIn {
-			if shown := s.crawls.witnessedHead(c); shown == nil || shown.BacklogMark == "" { // Workers are shown only witnessed heads.
+			if shown := s.crawls.backedUpHead(c); shown == nil || shown.BacklogMark == "" { // Workers are shown only backed-up heads.
 				m.BacklogDue = append(m.BacklogDue, id)
 			}
 		}

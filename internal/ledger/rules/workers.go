@@ -162,10 +162,10 @@ func (s *Workers) recountWorkers() {
 // mayGetHolder keeps a cancelled crawl waiting until the store has its cancel. Without the store its few holders would be
 // spent in vain, and each raises the token, so that the cancel's answer would wait for a holder that it does not know.
 func (s *Workers) mayGetHolder(c *crawlState) bool {
-	return c.wantsHolder() && (c.state() != crawl.Cancelled || s.backup.HasWitnessed(s.keys.stamps[keyCrawl+c.id].revision))
+	return c.wantsHolder() && (c.state() != crawl.Cancelled || s.backup.Has(s.keys.stamps[keyCrawl+c.id].revision))
 }
 
-// wakeForCounters must follow each step of the witness.
+// wakeForCounters must follow each step of the backup.
 func (s *Workers) wakeForCounters() {
 	for id := range s.orphans {
 		if s.crawls.byID[id].state() == crawl.Cancelled {
@@ -175,9 +175,9 @@ func (s *Workers) wakeForCounters() {
 	}
 }
 
-// noteConvening is for a State that has just been loaded. The time that convening took counts as silence
+// noteBootstrap is for a State that has just been loaded. The time that bootstrap took counts as silence
 // for each lease that has not been renewed in this epoch, since none could be renewed in it.
-func (s *Workers) noteConvening(now time.Time) {
+func (s *Workers) noteBootstrap(now time.Time) {
 	s.reloaded = now.Add(-time.Duration(s.backup.record.GetUnrenewedMs()) * time.Millisecond)
 	for id, lease := range s.leases {
 		if s.keys.stamps[keyRenewal+id].version == 0 {
@@ -272,8 +272,8 @@ func (s *Workers) applyRenewal(c *change) {
 
 // followBackup calls advance, which moves the backup on, and wakes whoever has waited for that.
 func (s *Workers) followBackup(advance func()) {
-	before := len(s.UnwitnessedLeases())
-	if advance(); len(s.UnwitnessedLeases()) != before {
+	before := len(s.LeasesNotBackedUp())
+	if advance(); len(s.LeasesNotBackedUp()) != before {
 		s.leasesChanged.Fire()
 	}
 	s.wakeForCounters()

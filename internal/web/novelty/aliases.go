@@ -107,7 +107,7 @@ func (t *Tracker) noteAliases(p *page) {
 	if p.flags&isFile != 0 {
 		content = p.identity
 	}
-	if name := xxh3.HashString(bare); p.flags&isUnread == 0 && !t.marks.keep(mix(name+witnessKey, uint64(content))) {
+	if name := xxh3.HashString(bare); p.flags&isUnread == 0 && !t.marks.keep(mix(name+firstSightKey, uint64(content))) {
 		t.originals.put(name+sessionsKey, url)
 	}
 }

@@ -60,7 +60,7 @@ const (
 	stepsKey
 	newShapesKey
 	sessionsKey
-	witnessKey
+	firstSightKey
 	editionKey
 	hostKey
 	bareHostsKey

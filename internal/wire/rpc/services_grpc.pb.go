@@ -677,13 +677,13 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Witness is for the other coordinators.
+// Witness is for the other coordinators, and concerns the backup of the ledger. Its name is part of each call, and so stays.
 type WitnessClient interface {
 	// Doubt says that a raft group's epoch has been closed in the store.
 	Doubt(ctx context.Context, in *DoubtRequest, opts ...grpc.CallOption) (*DoubtReply, error)
 	// Lease asks for how long a coordinator of a raft group may still answer users without the store.
 	Lease(ctx context.Context, in *LeaseLeftRequest, opts ...grpc.CallOption) (*LeaseLeftReply, error)
-	// Recall asks how some crawls were when the store last witnessed them. It is for a coordinator that has restarted since.
+	// Recall asks how some crawls were when the ledger was last backed up. It is for a coordinator that has restarted since.
 	Recall(ctx context.Context, in *wire.Recollections, opts ...grpc.CallOption) (*wire.Recollections, error)
 }
 
@@ -729,13 +729,13 @@ func (c *witnessClient) Recall(ctx context.Context, in *wire.Recollections, opts
 // All implementations should embed UnimplementedWitnessServer
 // for forward compatibility.
 //
-// Witness is for the other coordinators.
+// Witness is for the other coordinators, and concerns the backup of the ledger. Its name is part of each call, and so stays.
 type WitnessServer interface {
 	// Doubt says that a raft group's epoch has been closed in the store.
 	Doubt(context.Context, *DoubtRequest) (*DoubtReply, error)
 	// Lease asks for how long a coordinator of a raft group may still answer users without the store.
 	Lease(context.Context, *LeaseLeftRequest) (*LeaseLeftReply, error)
-	// Recall asks how some crawls were when the store last witnessed them. It is for a coordinator that has restarted since.
+	// Recall asks how some crawls were when the ledger was last backed up. It is for a coordinator that has restarted since.
 	Recall(context.Context, *wire.Recollections) (*wire.Recollections, error)
 }
 

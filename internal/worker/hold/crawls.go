@@ -15,7 +15,7 @@
 // and holds them back while the worker is short of CPU (brake.go).
 // Each has its own goroutines and locks, and survives a panic in any other. One that
 // ends is thrown away with all that it had not committed, so there is no recovery but that
-// from a crash: the next holder reads the last commit. A restart of the coordinators ends none (convened.go).
+// from a crash: the next holder reads the last commit. A restart of the coordinators ends none (bootstrap.go).
 package hold
 
 import (
@@ -121,7 +121,7 @@ func (c *Crawls) Assign(update session.Update) {
 		c.dropLocked(a.Crawl)
 		c.holdLocked(a)
 	}
-	for _, a := range update.Convened {
+	for _, a := range update.Bootstrapped {
 		c.carryOverLocked(a)
 	}
 	for _, a := range update.Changed {

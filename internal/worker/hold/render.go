@@ -50,7 +50,7 @@ func (h *holder) render(p *partition.Partition, job *wire.RenderJob) {
 // archiveTimeout bounds one try of awaitArchive.
 const archiveTimeout = 30 * time.Second
 
-var errUnwitnessed = errors.New("the store has not witnessed the crawl's latest commit")
+var errNotBackedUp = errors.New("the store has not witnessed the crawl's latest commit")
 
 // awaitArchive returns once the holder can read its archive as a renderer must. A crawl that only
 // awaits renders makes no other call that would show an outage of the store, or of the ledger's copy.
@@ -72,7 +72,7 @@ func (h *holder) tryArchive(bytes int64) error {
 	case err != nil:
 		return err
 	case shown.GetArchiveBytes() < bytes:
-		return errUnwitnessed
+		return errNotBackedUp
 	case len(shown.GetLog()) == 0:
 		return nil
 	}

@@ -20,7 +20,7 @@ import (
 )
 
 // maxTakeoverReads is how many reads a worker has open for all the crawls that it is resuming. When the
-// coordinators convene every crawl is resumed at once, and without a bound the store would serve none of them.
+// coordinators bootstrap every crawl is resumed at once, and without a bound the store would serve none of them.
 const maxTakeoverReads = 16
 
 // askOthersAfter is ample for a read of the store.

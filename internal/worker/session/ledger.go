@@ -20,11 +20,11 @@ import (
 
 // An Update is a change to the crawls that the ledger has assigned to a lease.
 type Update struct {
-	Removed  []string
-	New      []*wire.Assignment // under a token that the session has not seen
-	Changed  []*wire.Assignment // later versions under the same token
-	Convened []*wire.Assignment // likewise, but the first of a new epoch of the ledger
-	Total    int                // crawls that are assigned after this update
+	Removed      []string
+	New          []*wire.Assignment // under a token that the session has not seen
+	Changed      []*wire.Assignment // later versions under the same token
+	Bootstrapped []*wire.Assignment // likewise, but the first of a new epoch of the ledger
+	Total        int                // crawls that are assigned after this update
 }
 
 // Watch yields the changes to the lease's assignments, in order, until the session ends.
@@ -54,7 +54,7 @@ func advance(request *wire.WatchRequest, reply *wire.WatchReply) Update {
 		case known.GetToken() != a.Head.Token:
 			update.New = append(update.New, a)
 		case known.GetEpoch() != a.Epoch:
-			update.Convened = append(update.Convened, a)
+			update.Bootstrapped = append(update.Bootstrapped, a)
 		default:
 			update.Changed = append(update.Changed, a)
 		}

@@ -132,7 +132,7 @@ func (s *Session) keepRenewing(held Assignments) {
 					s.client.confirm(r.choice)
 				}
 				s.extend(r, held)
-				if r.reply.LeaderAddress == "" { // The coordinators have just convened, and no host is granted until their leader has heard from all.
+				if r.reply.LeaderAddress == "" { // The coordinators have just bootstrapped, and no host is granted until their leader has heard from all.
 					timer.Reset(renewRetry)
 				}
 			}

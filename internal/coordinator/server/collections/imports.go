@@ -191,7 +191,7 @@ func (s *Service) ImportFile(ctx context.Context, caller httpapi.Caller, in File
 	if err != nil {
 		return c, err
 	}
-	s.cfg.Ledger.AllowWitness(ctx)
+	s.cfg.Ledger.AllowBackup(ctx)
 	return s.importOfKey(ctx, caller, made)
 }
 

@@ -167,7 +167,7 @@ func (s *Service) listPartitions(ctx context.Context, caller httpapi.Caller, in 
 func (s *Service) Partitions(ctx context.Context, caller httpapi.Caller, id string) ([]api.Partition, error) {
 	c, err := s.cfg.Owned.Crawl(ctx, caller, id)
 	if err == nil && c.Token != c.Head.Token { // Its new holder may be fetching already, but is shown only once the store has it.
-		s.cfg.Ledger.AllowWitness(ctx)
+		s.cfg.Ledger.AllowBackup(ctx)
 		c, err = s.cfg.Owned.Crawl(ctx, caller, id)
 	}
 	if err != nil {

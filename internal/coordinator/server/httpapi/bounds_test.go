@@ -125,7 +125,7 @@ func TestDownloadLinkExpiresAndCannotBeExtended(t *testing.T) {
 	}
 }
 
-// A change of a few bytes rewrites the crawl's whole record, on every coordinator and in the witness.
+// A change of a few bytes rewrites the crawl's whole record, on every coordinator and in the backup.
 func TestChangeToACrawlWithManySeedListsCostsManyCalls(t *testing.T) {
 	for lists, want := range map[int]int{10: 0, 1000: 56} {
 		synctest.Test(t, func(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 const CallsPerLookup = 4
 
 // ChargeRewrite has the caller pay for a large record that a change has rewritten. The price is high,
-// since every coordinator syncs it to its disk, and the witness copies it to the store.
+// since every coordinator syncs it to its disk, and the backup copies it to the store.
 func (ls *Limiters) ChargeRewrite(caller Caller, kind CallKind, record proto.Message) {
 	const ledgerBytesPerCall = 512
 	ls.Charge(caller.Tenant, kind, max(0, proto.Size(record)-BytesPerCall)/ledgerBytesPerCall)

@@ -75,7 +75,7 @@ func confirmedRead[I, O any](router *Router, rt Route, handler func(context.Cont
 	}
 	return func(ctx context.Context, caller Caller, in *I) (*O, error) {
 		out, err := once(ctx, caller, in)
-		if errors.Is(err, ledger.ErrConvened) && rt.Upload == nil {
+		if errors.Is(err, ledger.ErrBootstrapped) && rt.Upload == nil {
 			return once(ctx, caller, in)
 		}
 		return out, err

@@ -15,15 +15,15 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/server/owned"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/backup"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
-	"github.com/harborlight/fairshare/internal/ledger/witness"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // The store fills just after a file's upload, so the file is dated long before it can be shown.
-func TestAListThatLacksAFileWhichTheStoreCannotWitnessEndsInAnError(t *testing.T) {
+func TestAListThatLacksAFileWhichTheStoreCannotBackUpEndsInAnError(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		var running sync.WaitGroup
@@ -37,7 +37,7 @@ func TestAListThatLacksAFileWhichTheStoreCannotWitnessEndsInAnError(t *testing.T
 		}
 		objects, cache, log := storetest.New(), catalog.NewCache(1<<20), slog.New(slog.DiscardHandler)
 		l := ledger.New(ledger.Config{MaxRunning: 1, Retirements: cache, Log: log})
-		data := witness.New(witness.Config{KV: ledgertest.NewCluster().Client(1), Store: objects, Log: log, CheckStore: func(context.Context) error { return nil }})
+		data := backup.New(backup.Config{KV: ledgertest.NewCluster().Client(1), Store: objects, Log: log, CheckStore: func(context.Context) error { return nil }})
 		running.Go(func() { _ = l.Run(ctx, data) })
 		time.Sleep(time.Second)
 		term, err := l.Lead(ctx, "leader")
@@ -105,7 +105,7 @@ func TestNoListIsWholeBetweenACrawlsEndAndTheSealingOfItsLastFile(t *testing.T) 
 		}
 		objects, cache, log := storetest.New(), catalog.NewCache(1<<20), slog.New(slog.DiscardHandler)
 		l := ledger.New(ledger.Config{MaxRunning: 1, Retirements: cache, Log: log})
-		data := witness.New(witness.Config{KV: ledgertest.NewCluster().Client(1), Store: objects, Log: log, CheckStore: func(context.Context) error { return nil }})
+		data := backup.New(backup.Config{KV: ledgertest.NewCluster().Client(1), Store: objects, Log: log, CheckStore: func(context.Context) error { return nil }})
 		running.Go(func() { _ = l.Run(ctx, data) })
 		time.Sleep(time.Second)
 		term, err := l.Lead(ctx, "leader")
