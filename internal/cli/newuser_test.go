@@ -41,6 +41,9 @@ func TestSeedsThatColleaguesAddToALongScheduleAllStay(t *testing.T) {
 	if !strings.Contains(shown, "2s between pages, rests from 200ms") || !strings.Contains(shown, "129") {
 		t.Errorf("it shows\n%s", shown)
 	}
+	if _, said := sh.run(0, "schedule", "set", id, "d.test"); !strings.Contains(said, "replaced all 1201") {
+		t.Errorf("replacing the seeds says %q", said)
+	}
 }
 
 func TestANewUsersSlipsGetAnswersThatHelp(t *testing.T) {

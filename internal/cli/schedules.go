@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"math"
+	"os"
 	"reflect"
 	"strconv"
 	"time"
@@ -116,9 +117,15 @@ URLs and --seeds replace all its seeds. To keep those that it has, use
 			if flags.Changed("dedup-against") {
 				patch.Crawl.DedupAgainst = api.Nullable[string]{Sent: true, Value: &crawl.DedupAgainst}
 			}
-			return amend(ctx, args[0], c.Schedule, c.UpdateSchedule, func(old api.Schedule) (api.SchedulePatch, error) {
+			var seedsBefore int
+			changed, err := amend(ctx, args[0], c.Schedule, c.UpdateSchedule, func(old api.Schedule) (api.SchedulePatch, error) {
+				seedsBefore = old.SeedCount
 				return keepingTheRest(old.Crawl, patch, removed)
 			})
+			if err == nil && changed.SeedCount < seedsBefore {
+				fmt.Fprintf(os.Stderr, "The seeds that you gave have replaced all %d that it had. 'fairshare schedule add-seeds' adds seeds instead.\n", seedsBefore)
+			}
+			return changed, err
 		}
 		if len(args) == 1 && job.seedsFile.path == "" {
 			if err := job.readSettings(); err != nil {

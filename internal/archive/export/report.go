@@ -114,10 +114,8 @@ func (c Crawl) seedRow(t index.Keyed) SeedRow {
 	case t.Twin == "":
 	case t.Status/100 == 3:
 		row.Redirect = cmp.Or(t.Redirect, t.Twin)
-	case t.Status <= 0 && t.Saved > 0:
+	case t.Status == 0, t.Status < 0 && t.Saved > 0:
 		row.Name, row.Status, row.Redirect, row.ByHTTP = t.Twin, t.TwinStatus, t.SecondRedirect, true
-	case t.Status == 0:
-		row.Status = t.TwinStatus
 	}
 	return row
 }
