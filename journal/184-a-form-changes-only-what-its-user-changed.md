@@ -23,3 +23,7 @@ A running crawl stores the lowered settings at its next change. For a schedule, 
 
 ## A wrong guess
 I took 1831 for a fault of the report alone. A variation with a redirect to www showed that the crawl itself failed such a seed ([1832](bugs/1832-bare-seed-that-moves-fails.md)).
+
+## Tests that were replaced
+- `TestTheOperatorSchedulesATenantsCrawlAndTheTenantChangesThat` now wants the limit on linked files to stay automatic in the schedule. It wanted the number that the first crawl showed.
+- The test that every field of a request is used passes over `keep_embed_delay`, which is no setting.

@@ -31,7 +31,7 @@ func TestTheOperatorSchedulesATenantsCrawlAndTheTenantChangesThat(t *testing.T) 
 	b.press("Make schedule")
 	b.sees("Every Monday at 03:00")
 	want := first.Spec
-	want.DedupAgainst = first.ID
+	want.DedupAgainst, want.Limits.MaxLinkedFiles = first.ID, nil // A crawl shows what its automatic limit has come to.
 	newest := func() api.Schedule { return must(library.Operator.ListSchedules(t.Context()))[0] }
 	if got := newest().Crawl; !reflect.DeepEqual(got, want) {
 		t.Errorf("the schedule's crawl is %+v, want %+v", got, want)

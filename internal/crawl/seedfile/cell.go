@@ -73,7 +73,7 @@ func readCell(cell string, kind Format) (seed string, noted bool, err error) {
 			return "", false, err
 		}
 	}
-	if strings.Count(seed, `"`)%2 == 1 {
+	if kind != Table && strings.Count(seed, `"`)%2 == 1 { // In a table, rowsOf has checked the quotes.
 		return "", false, fmt.Errorf("%.100q has a stray double quote; take that out, or write %%22 if it is part of the URL", seed)
 	}
 	noted = seed != cell
