@@ -24,6 +24,7 @@ func TestAnImportOfASignedInCrawlIsWithheldUntilItIsReleased(t *testing.T) {
 	}
 	for name, file := range map[string]string{
 		"ours": string(j.get("/warc").body), "older": askedWith("Cookie: [redacted]"), "others": askedWith("authorization: Basic YTpi"), "plain": askedWith("Cookie: a=b"),
+		"stored": strings.Replace(askedWith("Accept: */*"), "WARC-Date", `WARC-JSON-Metadata: {"storage":"{\"local\":[[\"token\",\"[redacted]\"]]}"}`+"\r\nWARC-Date", 1),
 	} {
 		u.call(201, "POST", "/v1/collections", `{"name": "`+name+`", "access": "public"}`)
 		imported := job{u, u.call(201, "POST", "/v1/imports?name=a.warc&collection="+name, file, "Content-Type", "application/octet-stream").text("id")}

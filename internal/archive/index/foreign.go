@@ -264,7 +264,7 @@ func (f *Foreign) describe(header fieldMap, head string, body []byte) (exchangeP
 	if kind == warc.TypeRequest {
 		record.request = requestOf(head, body)
 	}
-	f.SawSignedIn = f.SawSignedIn || header.get(warc.FieldSignedIn) != "" || kind == warc.TypeRequest && hasCredentials(head)
+	f.SawSignedIn = f.SawSignedIn || isSignedIn(header) || kind == warc.TypeRequest && hasCredentials(head)
 	if !slices.Contains([]string{warc.TypeResponse, warc.TypeResource, warc.TypeRevisit}, kind) {
 		return record, nil
 	}
@@ -297,7 +297,12 @@ func (f *Foreign) describe(header fieldMap, head string, body []byte) (exchangeP
 	return record, nil
 }
 
-// hasCredentials takes the head of a request. Before format 12 only its redacted headers showed that one of our crawls was signed in.
+// isSignedIn takes a record's fields. Before format 12 they had no mark, but a page's record had the outline of its session's localStorage.
+func isSignedIn(header fieldMap) bool {
+	return header.get(warc.FieldSignedIn) != "" || strings.Contains(header.get("WARC-JSON-Metadata"), crawl.Redacted)
+}
+
+// hasCredentials takes the head of a request. Before format 12 its redacted headers showed that one of our crawls was signed in.
 func hasCredentials(head string) bool {
 	_, fields, _ := strings.Cut(head, "\n")
 	return strings.Contains(fields, crawl.Redacted) || fieldsOf(head).get("Authorization") != ""

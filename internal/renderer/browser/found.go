@@ -60,7 +60,7 @@ func (r *requests) search(ctx context.Context, documents []*document, selectors 
 			if !doc.foreign {
 				sketcher.Link(url, hop)
 				if hop == crawl.HopLink && len(r.linked) < MaxLinks && string(weburl.HostBytes(url)) != weburl.Host(base) && finder.CallsItFile(url) {
-					r.found.CalledFiles[string(url)] = true
+					r.found.CalledFiles[r.page.Session.Hide(string(url))] = true
 				}
 			}
 			// What the page has requested is saved or missed already, perhaps with another time in its URL.
@@ -90,8 +90,9 @@ func (r *requests) need(scripts []string) {
 	}
 }
 
+// link notes a URL that the page shows. A site may have written a credential into it, so it gets its stand-ins here.
 func (r *requests) link(url string, hop crawl.Hop) {
-	switch link := (Link{url, hop}); {
+	switch link := (Link{r.page.Session.Hide(url), hop}); {
 	case r.linked[link] || strings.Contains(url, decoyMark):
 	case len(r.linked) == MaxLinks:
 		r.found.cut("it has more than %d links", MaxLinks)
@@ -106,7 +107,7 @@ func (r *requests) route(raw string) {
 		return
 	}
 	url, err := weburl.Normalize(raw)
-	url += "#" + fragment
+	url = r.page.Session.Hide(url + "#" + fragment)
 	switch {
 	case err != nil || url == r.page.URL || r.routes[url]:
 	case len(r.routes) == maxURLs:
