@@ -46,6 +46,7 @@ const (
 	OpenToAll     Detail = 72 // its site lets the script read only what a stranger gets, so it goes without the session's cookies. It has the user's status, or signin.NotOpen
 	WayToIDs      Detail = 70 // the URLs to which its visitor has yet to walk, to get ids of its own
 	OwnIDs        Detail = 71 // the ids that it has got there, or from its page: see cookies.Own
+	Repeated      Detail = 69 // it is only to show whether its redirect comes again, so its answer is not saved
 	Translation   Detail = 43 // an hreflang has named it, in a crawl that is a single visitor
 	MD5s          Detail = 79 // the hashes of those that an earlier answer has shown: see package novelty
 	OldCookies    Detail = 59 // which of the old crawl's cookies a retry sends, after a first request has shown that

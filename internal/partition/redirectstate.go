@@ -35,6 +35,7 @@ type heldRedirect struct {
 	awaits   uint64 // that of its target, or a task's checkKey
 	bytes    int
 	unlikely bool // to come back: browsers may remember it, and no cookie has been set
+	stands   bool // a repeated request has shown that it is no refusal
 	broken   bool // its target is a check, so if it is saved it will not replay
 }
 

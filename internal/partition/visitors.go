@@ -96,7 +96,7 @@ func (p *Partition) warnOfLackedSession(now time.Time, t *task, result *wire.Res
 }
 
 // mayLackSeedsState reports whether a seed's session is more than what any newcomer gets. That is likely if the seed's URL
-// chooses a language or a search. It is possible if the site gives no such id to a page that comes without one.
+// chooses a language or a search, or only leads on to the front page. It is possible if the site gives no such id to a page that comes without one.
 func (p *Partition) mayLackSeedsState(now time.Time, t *task, result *wire.Result) bool {
 	lacked := p.lackedIDs(now, t)
 	if !lacked.HasSession() {
@@ -108,7 +108,10 @@ func (p *Partition) mayLackSeedsState(now time.Time, t *task, result *wire.Resul
 	if !crawl.IsNamedLikeAFile(t.item.URL) && slices.ContainsFunc(lacked.Pairs(now, t.item.URL).Without(got), mayHoldState) {
 		return true
 	}
-	way := p.cookies.Way(cookies.FromSeed(t.item.Seed), t.host.name) // Its later steps are the site's own redirects.
+	way := p.cookies.Way(cookies.FromSeed(t.item.Seed), t.host.name)                          // Its later steps are the site's own redirects.
+	if len(way) > 1 && weburl.RequestURI(way[0]) != "/" && weburl.RequestURI(way[1]) == "/" { // as /cymraeg does, once it has noted the choice
+		return true
+	}
 	return len(way) > 0 && urlwords.MayChoose(way[0]) && !repeatsChoice(t.item.URL, sent.Header(now, t.item.URL), way[0])
 }
 

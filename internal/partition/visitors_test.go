@@ -154,6 +154,7 @@ func TestASeedThatMayHaveChosenInItsSessionIsWarnedOf(t *testing.T) {
 		{"?lang=cy", "a", "lang=cy", false},
 		{"?lang=cy", "a", "_ga=GA1.2.4711", false},
 		{"news/", "a", "id=5eed4711", false},
+		{"news/", "teaser", "csrftoken=5eed4711", false},
 		{"news/", "teaser", "id=5eed4711", true}, // That page gets no id in the place of the seed's.
 	} {
 		b := newBench(t, func(spec *crawl.Spec) { spec.Seeds = []string{frontPage + c.seed} })

@@ -4,6 +4,7 @@ package cookies
 // of free articles under an id, and nothing in a response shows that. So no two pages of a crawl share an id.
 
 import (
+	"net/url"
 	"regexp"
 	"slices"
 	"strings"
@@ -20,6 +21,8 @@ const MinIDBytes = 6
 
 var (
 	namesSession = regexp.MustCompile(`(?i)sess|sid$`).MatchString
+	// NamesFormToken is true of the cookies, and the headers, by which a site checks that a form is its own.
+	NamesFormToken = regexp.MustCompile(`(?i)[cx]srf|verification-?token`).MatchString
 	// isWords is true of settings such as international, north-america, zh-Hant-TW and Zürich, in any encoding.
 	isWords = regexp.MustCompile(`^` + word + `([-_:=.,|/ ](` + word + `|[A-Z]{2,3})){0,5}$`).MatchString
 )
@@ -28,7 +31,15 @@ const word = `(?:[A-Za-z]|[^[:ascii:]])(?:[a-z]|[^[:ascii:]]){0,14}`
 
 // IsID reports whether a site may know its visitor again by a cookie.
 func (p Pair) IsID() bool {
-	return namesSession(p.Name) || len(p.Value) >= MinIDBytes && !isWords(p.Value)
+	return namesSession(p.Name) || len(p.Value) >= MinIDBytes && !isWords(unescaped(p.Value))
+}
+
+// unescaped returns a value without its percent escapes, such as ASP.NET's c%3Dcy%7Cuic%3Dcy.
+func unescaped(value string) string {
+	if plain, err := url.PathUnescape(value); err == nil {
+		return plain
+	}
+	return value
 }
 
 // IsID is Pair.IsID, but false of a cookie that AsSettings has returned.
@@ -52,8 +63,12 @@ func (l List) AsSettings() (settings List) {
 	return settings
 }
 
-// MayHoldState takes the name of an id. It is false for those of counters and bot filters, which begin with an underscore.
+// MayHoldState takes the name of an id. It is false for those of counters and bot filters, which begin with an underscore,
+// and for a token against forged requests, which only pages with a form give out.
 func MayHoldState(name string) bool {
+	if NamesFormToken(name) {
+		return false
+	}
 	return namesSession(name) || !strings.HasPrefix(strings.TrimPrefix(strings.TrimPrefix(name, "__Host-"), "__Secure-"), "_")
 }
 

@@ -23,7 +23,7 @@ func TestTheWayToAVisitorsIDsOutlivesItsHolder(t *testing.T) {
 func TestAValueOfPlainWordsIsNoID(t *testing.T) {
 	for header, want := range map[string]bool{
 		"visit=f00d4711": true, "sid=7": true, "v=kqzvhwnbxtrmplsd": true, "v=aKqZvHwN": true, "v=3f2b8c1e-7a4d": true,
-		"lang=en-GB": false, "edition=international": false, "region=north-america": false, "l=zh-Hant-TW": false, "city=Zürich": false, "city=Z\xfcrich": false,
+		"lang=en-GB": false, "edition=international": false, "region=north-america": false, "l=zh-Hant-TW": false, "city=Zürich": false, "culture=c%3Den-GB%7Cuic%3Den-GB": false, "v=s%3AaKqZvHwN": true, "city=Z\xfcrich": false,
 	} {
 		set := Parse(time.Unix(1e9, 0), "http://a.test/", slices.Values([]string{header}))
 		if IsID(set[0]) != want || IsID(set.AsSettings()[0]) {

@@ -108,7 +108,7 @@ func hasAtMost(most int, links crawl.Links) bool {
 func (t *Tracker) countSameAnswer(p *page) int64 {
 	if p.MeetsSessions { // A site that misses something in its session may say so in any words, to as few as two pages.
 		key := p.key(answersKey, uint64(p.identity))
-		if p.flags&^isFile != 0 || !p.isServed() || p.parent.grade == barren || isOwnSwitch(p.Entry) || !t.marks.add(mix(key, xxh3.HashString(urlwords.Bare(p.Entry.URL)))) {
+		if p.flags&^isFile != 0 || !p.isServed() || p.parent.grade == barren || isOwnSwitch(p.Entry) || !t.marks.add(mix(key, xxh3.HashString(pageName(p.Entry.URL)))) {
 			return 0
 		}
 		return t.countAnswer(key, 2)
@@ -124,6 +124,9 @@ func (t *Tracker) countSameAnswer(p *page) int64 {
 	}
 	return t.countAnswer(p.key(answersKey, uint64(p.identity)), manyAnswers)
 }
+
+// pageName is the same for /a and /a/. That those two are equal says nothing.
+func pageName(url string) string { return strings.TrimSuffix(urlwords.Bare(url), "/") }
 
 // isOwnSwitch is true of /a?lang=en on the page /a. That the two are equal says nothing.
 func isOwnSwitch(e crawl.Entry) bool {

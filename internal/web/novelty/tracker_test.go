@@ -212,7 +212,7 @@ func TestTwoEqualAnswersAreNoticedAtASiteThatGivesOutIDs(t *testing.T) {
 		second string
 		hasIDs bool
 		want   int64
-	}{{"/b", true, 2}, {"/a?id=2", true, 2}, {"/b?lang=en", true, 2}, {"/b", false, 0}, {"/a?lang=en", true, 0}, {"/a?utm_source=x", true, 0}} {
+	}{{"/b", true, 2}, {"/a?id=2", true, 2}, {"/b?lang=en", true, 2}, {"/b", false, 0}, {"/a?lang=en", true, 0}, {"/a/", true, 0}, {"/a?utm_source=x", true, 0}} {
 		for _, isRendered := range []bool{false, true} {
 			tracker, got := New(nil), int64(0)
 			for _, path := range []string{"/a", c.second} {

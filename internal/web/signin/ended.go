@@ -22,7 +22,7 @@ func (s *Session) Ended(r fetch.Request, x *fetch.Exchange, set cookies.List) bo
 	if len(site.cookies)+len(site.stores) == 0 || !r.Secret && !s.trust.IsNearHome(r.URL) {
 		return false
 	}
-	matters := func(c *wire.Cookie) bool { return site.credentials[c.Name] && !csrf.MatchString(c.Name) }
+	matters := func(c *wire.Cookie) bool { return site.credentials[c.Name] && !cookies.NamesFormToken(c.Name) }
 	isSet := func(name string) bool {
 		return slices.ContainsFunc(set, func(c *wire.Cookie) bool { return c.Name == name && !deletes(c) })
 	}

@@ -61,7 +61,7 @@ func redact(head string) string {
 // Replays reports whether a browser is to get a recorded Set-Cookie. One that is redacted would spoil the session's, unless Sign can mend what comes of it.
 func Replays(setCookie string) bool {
 	name, value, _ := strings.Cut(setCookie, "=")
-	return !strings.HasPrefix(value, crawl.Redacted) || csrf.MatchString(name)
+	return !strings.HasPrefix(value, crawl.Redacted) || ProvesCookie(name)
 }
 
 // Storage returns the WARC-JSON-Metadata from which ReplayWeb.page fills a page's localStorage, or "". Many pages show

@@ -82,14 +82,10 @@ func New(spec *crawl.Spec, trust *crawl.Trust) *Session {
 	return s
 }
 
-var (
-	signsIn = regexp.MustCompile(`(?i)sess|sid$|auth|token|jwt|login|logged|member`)
-	// csrf matches the names of cookies whose values scripts repeat in a header, and those of such headers.
-	csrf = regexp.MustCompile(`(?i)[cx]srf|verification-?token`)
-)
+var signsIn = regexp.MustCompile(`(?i)sess|sid$|auth|token|jwt|login|logged|member`)
 
 // ProvesCookie reports whether a site checks a header of this name against the cookies that came with the page.
-func ProvesCookie(header string) bool { return csrf.MatchString(header) }
+func ProvesCookie(header string) bool { return cookies.NamesFormToken(header) }
 
 // needOf returns the least access that gets a cookie.
 func (s *Session) needOf(c crawl.SessionCookie) access {

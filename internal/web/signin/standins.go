@@ -127,7 +127,7 @@ func (s *Session) makeStandIns() *standIns {
 func (s *Session) sitesWithNamedCredentials() map[string]bool {
 	sites := map[string]bool{}
 	for _, c := range s.given.Cookies {
-		if c.HTTPOnly && namesCredential(c.Name) && !csrf.MatchString(c.Name) {
+		if c.HTTPOnly && namesCredential(c.Name) && !cookies.NamesFormToken(c.Name) {
 			sites[crawl.RegisteredDomain(strings.TrimPrefix(c.Domain, "."))] = true
 		}
 	}

@@ -85,7 +85,7 @@ func TestASwitchThatFormat11HadQueuedIsSavedWithoutTheSession(t *testing.T) {
 }
 
 func TestAPageThatShowsNothingIsAskedForAgainOnlyIfItLackedItsSeedsSession(t *testing.T) {
-	for _, status := range []int{http.StatusNotFound, http.StatusOK, http.StatusInternalServerError} {
+	for _, status := range []int{http.StatusNotFound, http.StatusPaymentRequired, http.StatusGone, http.StatusOK, http.StatusInternalServerError} {
 		withRig(t, ample(t), func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) }, func(t *testing.T, r *rig) {
 			for name, want := range map[string]wire.Outcome{"id": wire.Outcome_ASK_AGAIN, "_ga": wire.Outcome_CAPTURED} {
 				c, kept := r.crawl(name), crawl.Details("").With(crawl.InnerCookies, partition.InnerCookiesKept)
@@ -97,6 +97,19 @@ func TestAPageThatShowsNothingIsAskedForAgainOnlyIfItLackedItsSeedsSession(t *te
 				if pages, _ := c.finish(); pages[0].Result.Outcome != want {
 					t.Errorf("after a %d without %s the outcome is %v", status, name, pages[0].Result.Outcome)
 				}
+			}
+		})
+	}
+}
+
+func TestTheAnswerToARepeatedRequestIsNeverSaved(t *testing.T) {
+	for status, want := range map[int]string{http.StatusOK: "", http.StatusGone: "", http.StatusFound: "http://a.test/doc"} {
+		withRig(t, ample(t), func(w http.ResponseWriter, r *http.Request) { http.Redirect(w, r, "/doc", status) }, func(t *testing.T, r *rig) {
+			c, repeated := r.crawl("c"), crawl.Details("").With(crawl.Repeated, "1")
+			c.Start(t.Context(), &wire.Visit{Id: 1, Tasks: []*wire.Task{{Id: 2, Url: "http://a.test/get", Via: "http://a.test/", Path: "L", Details: []byte(repeated)}}}, c.terms)
+			pages, _ := c.finish()
+			if got := pages[0].Result; got.Outcome != wire.Outcome_ASK_AGAIN || got.Redirect.GetTarget() != want || len(got.Details) > 0 {
+				t.Errorf("after a %d the result is %v", status, got)
 			}
 		})
 	}

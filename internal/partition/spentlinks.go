@@ -1,0 +1,54 @@
+package partition
+
+// A temporary redirect may be a refusal, after which a visitor walks to the page and asks again (visitors.go). It may also be the
+// answer of a link that works only once, such as /get?ticket=7. The second answer of such a link says "expired", and must not be saved.
+//
+// So the redirect is first asked for once more, exactly as before. A site that refuses newcomers repeats itself. After any other answer the
+// link is spent, or leads to a new place each time, and its first answer is saved.
+
+import (
+	"strings"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/web/capture"
+	"github.com/harborlight/fairshare/internal/web/cookies"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// maxFirstAnswerBytes bounds what a task keeps while its request is repeated. The crawl's own memory pays.
+const maxFirstAnswerBytes = 8 << 10
+
+// askAfterRedirect queues a task again whose redirect may be a refusal. It reports false if the redirect is to be saved.
+func (p *Partition) askAfterRedirect(now time.Time, t *task, r *heldRedirect) bool {
+	redirect := r.result.Redirect
+	if r.stands || len(redirect.Records) == 0 {
+		return false
+	}
+	if capture.IsPermanent(int(r.result.Status)) && (weburl.RequestURI(redirect.Target) != "/" || !p.lackedIDs(now, t).HasSession()) {
+		return false // The page has moved, unless the site sends visitors without a session to its front page.
+	}
+	isPlainRefusal := cookies.LeadsBack(t.item.Via, redirect.Target) || cookies.Returns(redirect.Target, t.item.URL)
+	if isPlainRefusal || !p.hasOwnVisitor(t) || len(redirect.Records) > maxFirstAnswerBytes {
+		return p.askWithInnerCookies(now, t, redirect.Target)
+	}
+	if p.nextCookies(now, t, redirect.Target) == "" {
+		return false
+	}
+	t.firstAnswer, t.item.Details = r, t.item.Details.With(crawl.Repeated, "1")
+	p.queue.putBack(t)
+	return true
+}
+
+// judgeRepeat takes what a task's repeated request has got. A query may differ in each refusal, so only the rest of the targets counts.
+func (p *Partition) judgeRepeat(now time.Time, t *task, repeat *wire.Result) {
+	first := t.firstAnswer
+	t.firstAnswer, t.item.Details = nil, first.item.Details
+	before, _, _ := strings.Cut(first.result.Redirect.Target, "?")
+	after, _, _ := strings.Cut(repeat.Redirect.GetTarget(), "?")
+	if before != after || !p.askWithInnerCookies(now, t, first.result.Redirect.Target) {
+		first.stands = true
+		p.saveRedirect(now, t, first, false)
+	}
+}

@@ -1,0 +1,79 @@
+package partition
+
+import (
+	"testing"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+func TestOnlyARedirectThatComesAgainIsARefusal(t *testing.T) {
+	const link = frontPage + "get?ticket=7"
+	for name, c := range map[string]struct {
+		again     string // where the repeated request is sent
+		isRefusal bool
+	}{
+		"a link that is spent":          {"", false},
+		"one that then leads to a note": {frontPage + "expired", false},
+		"a refusal":                     {frontPage + "doc?n=2", true},
+	} {
+		b, wasAskedWithID := newBench(t, func(*crawl.Spec) {}), false
+		b.site = func(task *wire.Task) *wire.Result {
+			switch details := crawl.Details(task.Details); {
+			case task.Url == homePage:
+				return b.setting(task, linking(crawl.HopLink, link), "id=5eed4711; Path=/")
+			case task.Url != link:
+			case len(task.Cookie) > 0:
+				wasAskedWithID = true
+			case details.Get(crawl.Repeated) != "":
+				return &wire.Result{Outcome: wire.Outcome_ASK_AGAIN, Details: []byte(details.With(crawl.Repeated, "")), Redirect: &wire.Redirect{Target: c.again}}
+			default:
+				return b.redirecting(task, frontPage+"doc?n=1")
+			}
+			return &wire.Result{Status: 200}
+		}
+		if b.runToEnd(); wasAskedWithID != c.isRefusal || b.archived()[link] != 1 {
+			t.Errorf("%s: it was asked for with an id: %t, and the crawl archived %v", name, wasAskedWithID, b.archived())
+		}
+	}
+}
+
+func TestAPermanentRedirectIsARefusalOnlyIfItLeadsToTheFrontPage(t *testing.T) {
+	const page = frontPage + "a"
+	for target, want := range map[string]int{frontPage: 2, frontPage + "b": 1} {
+		b, requests := newBench(t, func(*crawl.Spec) {}), 0
+		b.site = func(task *wire.Task) *wire.Result {
+			if task.Url == homePage {
+				return b.setting(task, linking(crawl.HopLink, page), "id=5eed4711; Path=/")
+			} else if task.Url != page {
+				return &wire.Result{Status: 200}
+			}
+			requests++
+			result := b.redirecting(task, target)
+			result.Status = 301
+			return result
+		}
+		if b.runToEnd(); requests != want {
+			t.Errorf("a page that has moved to %s got %d requests", target, requests)
+		}
+	}
+}
+
+func TestASeedThatStartsASessionAndLeadsToTheFrontPageIsWarnedOf(t *testing.T) {
+	const seed = frontPage + "cymraeg"
+	b := newBench(t, func(spec *crawl.Spec) { spec.Seeds = []string{seed} })
+	b.site = func(task *wire.Task) *wire.Result {
+		switch {
+		case task.Robots:
+			return &wire.Result{Status: 200}
+		case task.Url == seed:
+			return b.redirecting(task, frontPage, "id=5eed4711; Path=/")
+		case task.Url == frontPage:
+			return linking(crawl.HopLink, frontPage+"a")
+		}
+		return b.setting(task, &wire.Result{Status: 200}, "id=0ther4711; Path=/")
+	}
+	if b.runToEnd(); b.warnings()[crawl.WarnCookiesForgotten] == "" {
+		t.Errorf("it warns %v", b.warnings())
+	}
+}
