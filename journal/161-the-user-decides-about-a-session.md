@@ -32,3 +32,8 @@ The third default is not the safe side, since hiding every value [breaks sites](
 | `TestASignedInCrawlAsksForWhatMaySwitchLast`, `TestAFrameDoesNotWaitForALinkThatIsAskedForLast`, and `switches_test.go` in `internal/worker/pipeline` | `TestACrawlThatIsItsUsersBrowserLeavesSwitchesOutUnlessTheyAreIncluded`, `TestASignedInCrawlLeavesASwitchOutUntilItIsIncluded` |
 | the expected failures of 404 and 454 | `named_test.go` in `internal/web/signin` |
 | the expected failures of 407 and 419 | Nothing. Both are limits |
+
+## An independent check
+It signed crawls in by a cookie, a header, a password and localStorage, searched their outputs for the secrets, and imported their WARC and WACZ files into public collections, also those of format 11. It found bugs [1870](bugs/1870-credential-in-rendered-link.md) and [1871](bugs/1871-import-with-token-in-url.md). No crawl signed out. A frame or a redirect to `?lang=de` is still asked for signed in, since sites use both for the language that the user already has.
+
+The replaced tests asserted a sibling's renewal, switches that are asked for last, and the guesses of 404 and 454. The rule replaces all three, and the new tests are as strict.

@@ -106,7 +106,7 @@ func (c WarningCode) Advice() string {
 	case WarnURLFailed:
 		return "These URLs gave no response, or still a server error at their last try. The crawl log lists them. Retry the crawl later."
 	case WarnURLBlocked:
-		return "The site refused these URLs, in its robots.txt or with a status such as 403. If that was a passing ban, retry the crawl later. Otherwise ask its owner to admit the crawler."
+		return "The site refused these URLs, in its robots.txt or with a status such as 403. If that was a passing ban, retry the crawl later. If they are pictures or data that need the seed's session, crawl again with cookies set to all. Otherwise ask its owner to admit the crawler."
 	case WarnAddressRefused:
 		return "Workers refuse loopback and private addresses unless they are started with --allow-net, such as --allow-net 127.0.0.0/8."
 	case WarnTunnelRefused:

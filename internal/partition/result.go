@@ -48,8 +48,8 @@ func (p *Partition) applyResult(now time.Time, t *task, result *wire.Result) {
 		p.retryUnrecorded(now, t)
 		p.unrecorded = slices.MaxFunc([]time.Time{now.Add(unrecordedBackoff), t.failures.Due()}, time.Time.Compare).Add(unrecordedBackoff)
 	case wire.Outcome_ASK_AGAIN:
-		if t.firstAnswer != nil {
-			p.judgeRepeat(now, t, result)
+		if t.firstAnswer != nil && !wasTurnedAway(t) {
+			p.judgeLaterAnswer(now, t, result.Redirect.GetTarget())
 		} else if !result.WantsCookies || !p.askWithInnerCookies(now, t, "") {
 			t.item.Details = crawl.Details(result.Details)
 			p.queue.putBack(t)

@@ -3,18 +3,17 @@ package partition
 // A temporary redirect may be a refusal, after which a visitor walks to the page and asks again (visitors.go). It may also be the
 // answer of a link that works only once, such as /get?ticket=7. The second answer of such a link says "expired", and must not be saved.
 //
-// So the redirect is first asked for once more, exactly as before. A site that refuses newcomers repeats itself. After any other answer the
-// link is spent, or leads to a new place each time, and its first answer is saved.
+// So the redirect is first asked for once more, exactly as before. If no redirect comes, the link is spent, and its first answer is saved.
+// If the same redirect comes, that is a refusal. One to another place may be either, since a refusal's target may have an id in it.
+// A visitor then walks, but a further redirect does not replace the first.
 
 import (
-	"strings"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/web/capture"
 	"github.com/harborlight/fairshare/internal/web/cookies"
-	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // maxFirstAnswerBytes bounds what a task keeps while its request is repeated. The crawl's own memory pays.
@@ -41,14 +40,15 @@ func (p *Partition) askAfterRedirect(now time.Time, t *task, r *heldRedirect) bo
 	return true
 }
 
-// judgeRepeat takes what a task's repeated request has got. A query may differ in each refusal, so only the rest of the targets counts.
-func (p *Partition) judgeRepeat(now time.Time, t *task, repeat *wire.Result) {
-	first := t.firstAnswer
+// judgeLaterAnswer takes the target of a later answer to a task that keeps its first. The target is empty if the answer is no redirect.
+func (p *Partition) judgeLaterAnswer(now time.Time, t *task, target string) {
+	first, hasWalked := t.firstAnswer, wasTurnedAway(t)
 	t.firstAnswer, t.item.Details = nil, first.item.Details
-	before, _, _ := strings.Cut(first.result.Redirect.Target, "?")
-	after, _, _ := strings.Cut(repeat.Redirect.GetTarget(), "?")
-	if before != after || !p.askWithInnerCookies(now, t, first.result.Redirect.Target) {
+	firstTarget := first.result.Redirect.Target
+	if target == "" || hasWalked || !p.askWithInnerCookies(now, t, firstTarget) {
 		first.stands = true
 		p.saveRedirect(now, t, first, false)
+	} else if target != firstTarget {
+		t.firstAnswer = first
 	}
 }

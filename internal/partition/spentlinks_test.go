@@ -9,31 +9,36 @@ import (
 
 func TestOnlyARedirectThatComesAgainIsARefusal(t *testing.T) {
 	const link = frontPage + "get?ticket=7"
+	const first = frontPage + "doc/1"
 	for name, c := range map[string]struct {
-		again     string // where the repeated request is sent
-		isRefusal bool
+		again, withID string // where those requests are sent, unless they get a page
+		wantsFirst    bool
 	}{
-		"a link that is spent":          {"", false},
-		"one that then leads to a note": {frontPage + "expired", false},
-		"a refusal":                     {frontPage + "doc?n=2", true},
+		"a link that is spent":                {"", "", true},
+		"one that then leads to a note":       {frontPage + "expired", frontPage + "expired", true},
+		"a refusal":                           {first, "", false},
+		"a refusal with an id in its target":  {frontPage + "doc/2", "", false},
+		"a refusal of a page that leads away": {first, frontPage + "elsewhere", false},
 	} {
-		b, wasAskedWithID := newBench(t, func(*crawl.Spec) {}), false
+		b := newBench(t, func(*crawl.Spec) {})
 		b.site = func(task *wire.Task) *wire.Result {
 			switch details := crawl.Details(task.Details); {
 			case task.Url == homePage:
 				return b.setting(task, linking(crawl.HopLink, link), "id=5eed4711; Path=/")
-			case task.Url != link:
+			case task.Url != link, len(task.Cookie) > 0 && c.withID == "":
+				return &wire.Result{Status: 200}
 			case len(task.Cookie) > 0:
-				wasAskedWithID = true
+				return b.redirecting(task, c.withID)
 			case details.Get(crawl.Repeated) != "":
 				return &wire.Result{Outcome: wire.Outcome_ASK_AGAIN, Details: []byte(details.With(crawl.Repeated, "")), Redirect: &wire.Redirect{Target: c.again}}
-			default:
-				return b.redirecting(task, frontPage+"doc?n=1")
 			}
-			return &wire.Result{Status: 200}
+			return b.redirecting(task, first)
 		}
-		if b.runToEnd(); wasAskedWithID != c.isRefusal || b.archived()[link] != 1 {
-			t.Errorf("%s: it was asked for with an id: %t, and the crawl archived %v", name, wasAskedWithID, b.archived())
+		b.runToEnd()
+		archived := b.archived()
+		hasFirst := archived[link+" redirects"] == 1 && archived[c.withID] == 0 // The target of a saved redirect is saved too.
+		if hasFirst != c.wantsFirst || archived[link]+archived[link+" redirects"] != 1 {
+			t.Errorf("%s: the crawl archived %v", name, archived)
 		}
 	}
 }

@@ -27,7 +27,7 @@ type task struct {
 	unrecorded int           // responses for which a worker had no room
 	retrying   bool          // it is counted in host.retrying
 
-	firstAnswer *heldRedirect // set while its request is repeated: see spentlinks.go
+	firstAnswer *heldRedirect // set while a later answer may show that it is no refusal: see spentlinks.go
 
 	lookup *lookup // set if it fetches a robots.txt
 }

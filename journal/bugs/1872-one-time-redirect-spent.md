@@ -8,6 +8,6 @@ Status: mended
 
 **Cause.** Any temporary redirect to a page counted as a refusal, and the answer after the walk was saved.
 
-**Fix.** The redirect is first asked for again as it was, and its first answer is saved unless it comes again: `partition/spentlinks.go`.
+**Fix.** The redirect is first asked for again as it was, and its first answer is saved unless a redirect comes again: `partition/spentlinks.go`. A first form of this fix wanted the same target again, and lost sites that write an id into the address of their refusal.
 
 **Test.** `TestOnlyARedirectThatComesAgainIsARefusal` in `internal/partition`, and `TestTheAnswerToARepeatedRequestIsNeverSaved` in `internal/worker/pipeline`.

@@ -4,9 +4,9 @@ Status: mended
 
 **Found by** an independent check of sessions and signed-in crawls.
 
-**Showed as** `cookies_forgotten` for every page of a Django site whose front page has a form, and `same_answer` for `/a` beside `/a/`.
+**Showed as** `cookies_forgotten` for every page of a Django site whose front page has a form, and `same_answer` for `/a` beside `/a/`, or for the link `/login?next=PAGE` on each page.
 
-**Cause.** A token against forged requests counted as a session, and two spellings of one address as two pages.
+**Cause.** A token against forged requests counted as a session, and spellings of one address as different pages.
 
 **Fix.** Neither counts now.
 

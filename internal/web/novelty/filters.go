@@ -108,7 +108,10 @@ func hasAtMost(most int, links crawl.Links) bool {
 func (t *Tracker) countSameAnswer(p *page) int64 {
 	if p.MeetsSessions { // A site that misses something in its session may say so in any words, to as few as two pages.
 		key := p.key(answersKey, uint64(p.identity))
-		if p.flags&^isFile != 0 || !p.isServed() || p.parent.grade == barren || isOwnSwitch(p.Entry) || !t.marks.add(mix(key, xxh3.HashString(pageName(p.Entry.URL)))) {
+		if p.flags == 0 && p.namesWayBack() { // Such notices differ by their own addresses.
+			key = p.key(answersKey, uint64(p.template))
+		}
+		if p.flags&^isFile != 0 || !p.isServed() || p.parent.grade == barren || isOwnSwitch(p.Entry) || !t.marks.add(mix(key, xxh3.HashString(pageName(p.Entry)))) {
 			return 0
 		}
 		return t.countAnswer(key, 2)
@@ -125,8 +128,37 @@ func (t *Tracker) countSameAnswer(p *page) int64 {
 	return t.countAnswer(p.key(answersKey, uint64(p.identity)), manyAnswers)
 }
 
-// pageName is the same for /a and /a/. That those two are equal says nothing.
-func pageName(url string) string { return strings.TrimSuffix(urlwords.Bare(url), "/") }
+// namesWayBack reports whether a page has a link with its own address in the query, such as /search?next=/a.
+func (p *page) namesWayBack() bool {
+	for link := range p.Links.Each() {
+		if link.Hop == crawl.HopLink && leadsBackTo(link.URL, p.Entry.URL) {
+			return true
+		}
+	}
+	return false
+}
+
+// leadsBackTo reports whether one of a link's parameters is the address of a page, with or without its host.
+func leadsBackTo(link []byte, page string) bool {
+	_, query, _ := bytes.Cut(link, []byte("?"))
+	for parameter := range bytes.SplitSeq(query, []byte("&")) {
+		if _, value, ok := bytes.Cut(parameter, []byte("=")); ok {
+			if plain := string(unescape(value)); plain == page || plain == weburl.RequestURI(page) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// pageName is the same for /a and /a/, and for /login?next=/a on /a and /login?next=/b on /b. That those are equal says nothing.
+func pageName(e crawl.Entry) string {
+	name := urlwords.Bare(e.URL)
+	if e.Via != "" && leadsBackTo([]byte(e.URL), e.Via) {
+		name, _, _ = strings.Cut(name, "?")
+	}
+	return strings.TrimSuffix(name, "/")
+}
 
 // isOwnSwitch is true of /a?lang=en on the page /a. That the two are equal says nothing.
 func isOwnSwitch(e crawl.Entry) bool {

@@ -212,7 +212,7 @@ func TestTwoEqualAnswersAreNoticedAtASiteThatGivesOutIDs(t *testing.T) {
 		second string
 		hasIDs bool
 		want   int64
-	}{{"/b", true, 2}, {"/a?id=2", true, 2}, {"/b?lang=en", true, 2}, {"/b", false, 0}, {"/a?lang=en", true, 0}, {"/a/", true, 0}, {"/a?utm_source=x", true, 0}} {
+	}{{"/b", true, 2}, {"/a?id=2", true, 2}, {"/b?lang=en", true, 2}, {"/b", false, 0}, {"/a?lang=en", true, 0}, {"/a/", true, 0}, {"/a?next=%2Fa", true, 0}, {"/a?utm_source=x", true, 0}} {
 		for _, isRendered := range []bool{false, true} {
 			tracker, got := New(nil), int64(0)
 			for _, path := range []string{"/a", c.second} {
@@ -223,6 +223,25 @@ func TestTwoEqualAnswersAreNoticedAtASiteThatGivesOutIDs(t *testing.T) {
 			if got != c.want {
 				t.Errorf("%+v, rendered: %t: %d URLs", c, isRendered, got)
 			}
+		}
+	}
+}
+
+func TestNoticesThatDifferOnlyByTheirWayBackAreTheSameAnswer(t *testing.T) {
+	const site = "http://a.test"
+	scope, _ := crawl.NewScope(crawl.ScopeRules{Kind: crawl.ScopeAny}, nil)
+	for isNotice, want := range map[bool]int64{true: 2, false: 0} {
+		tracker, got := New(nil), int64(0)
+		for i, path := range []string{"/harbour", "/castle"} {
+			if isNotice {
+				i = 0
+			}
+			page := read(crawl.Entry{URL: site + path, Via: site + "/", Path: "L"}, answer{title: "Help", extra: prose(i), links: []string{"/search?next=" + path}}, scope, nil)
+			page.MeetsSessions = true
+			got += tracker.Judge(page).SameAnswers
+		}
+		if got != want {
+			t.Errorf("a notice: %t: %d URLs", isNotice, got)
 		}
 	}
 }
