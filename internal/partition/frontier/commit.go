@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -127,19 +129,15 @@ func (f *Frontier) BeginCommit(checkpoint bool) *PendingCommit {
 	c.front = f.takeFront(c.Checkpoint)
 	if c.Checkpoint {
 		c.trees, c.urls, c.sources = f.trees, slices.Clone(f.young.urls), slices.Clone(f.backlog.blocks)
-		c.records, c.passed = f.editedRecords(), f.filed.passed
+		c.records, c.passed = recordsToCommit(maps.Values(f.hosts), f.flushedEpoch), f.filed.passed
 		if f.spilled {
 			c.nameObjects()
 		}
 	} else {
 		c.urls, c.sources = slices.Clone(f.young.urls[f.delta.firstURL-f.young.first:]), slices.Clone(f.backlog.blocks[f.delta.keptBlocks:])
 		c.done, c.droppedBlocks = f.delta.done, f.delta.droppedBlocks
-		for _, h := range f.delta.hosts {
-			c.records = append(c.records, hostRecord{h.id, h.clone()})
-		}
+		c.records = recordsToCommit(slices.Values(f.delta.hosts), 0)
 	}
-	// A record that only counts URLs follows from the young ones.
-	c.records = slices.DeleteFunc(c.records, func(r hostRecord) bool { return !r.whole && r.used == Usage{} })
 	for _, b := range c.sources {
 		c.blocks = append(c.blocks, *b)
 	}
@@ -150,6 +148,22 @@ func (f *Frontier) BeginCommit(checkpoint bool) *PendingCommit {
 	}
 	f.resetDelta()
 	return c
+}
+
+// recordsToCommit copies the records that were edited after an epoch. It leaves out a record that only
+// counts URLs, which follows from the young ones. Most hosts of a long list of seeds have such a record.
+func recordsToCommit(hosts iter.Seq[*host], epoch uint64) []hostRecord {
+	var kept []*host
+	for h := range hosts {
+		if h.edited > epoch && (h.whole || h.used != Usage{}) {
+			kept = append(kept, h)
+		}
+	}
+	records := make([]hostRecord, len(kept))
+	for i, h := range kept {
+		records[i] = hostRecord{h.id, h.clone()}
+	}
+	return records
 }
 
 func (f *Frontier) resetDelta() {

@@ -11,7 +11,7 @@ import (
 const (
 	itemBytes       = 128 // without its strings
 	youngURLBytes   = 56  // a fingerprint in the map and in the list
-	hostBytes       = 256
+	hostBytes       = 640
 	callerHostBytes = 1024 // what the partition and the gate keep of a host that is in the window, or has URLs taken
 	editBytes       = 96   // what an edited record counts towards a flush
 	maxDepthBytes   = 512 << 10

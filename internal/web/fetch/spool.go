@@ -17,6 +17,9 @@ const MemoryBytes = 512 << 10
 // smallBytes is enough for most responses. Buffers double from there, and larger ones than 2 MiB are not kept.
 const smallBytes, bufferSizes = 64 << 10, 6
 
+// A response of up to tinyBytes is copied out of its buffer, since thousands of them may wait for the CPU.
+const tinyBytes = 2 << 10
+
 // storage lends out the memory and the files that responses are kept in.
 type storage struct {
 	dir                 string
@@ -111,6 +114,10 @@ func (s *spool) flush() (err error) {
 func (s *spool) finish(surplus int) error {
 	s.tail = s.tail[:len(s.tail)-surplus]
 	if s.file == nil {
+		if buffer := s.tail; len(buffer) <= tinyBytes {
+			s.tail = bytes.Clone(buffer)
+			s.storage.release(buffer)
+		}
 		return nil
 	}
 	err := s.flush()
