@@ -17,6 +17,7 @@ type Config struct {
 	Store    store.Store
 	Pool     *frontier.Pool
 	Memory   *memory.Account
+	CPU      frontier.Meter // may be nil
 	Patterns *crawl.PatternCache
 	Agent    *gate.Agent
 	NewName  func() string // for a new object

@@ -82,7 +82,7 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 
 func (p *Partition) openFrontier(ctx context.Context, entries []*wire.LogEntry) (err error) {
 	cfg := frontier.Config{
-		Pool: p.cfg.Pool, Memory: p.cfg.Memory, Store: p.cfg.Store, NewName: p.cfg.NewName, Wake: p.cfg.Wake,
+		Pool: p.cfg.Pool, Memory: p.cfg.Memory, CPU: p.cfg.CPU, Store: p.cfg.Store, NewName: p.cfg.NewName, Wake: p.cfg.Wake,
 		Scope: p.terms.Scope, Lists: p.lists, MindDepth: p.spec.Scope.MindsDepth(), Garbled: p.cfg.Garbled, Retry: p.spec.Retry,
 	}
 	if p.log.position.GetSequence() > 0 {

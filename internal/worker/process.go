@@ -88,6 +88,7 @@ func Run(ctx context.Context, cfg Config) error {
 	w.coordinators.Accuse(ctx, &wire.AccuseRequest{Crawls: evidence.Suspects}) // before it can be given them again
 	go server.Serve(port)                                                      // it ends with Stop, and borrowers cope if it ends sooner
 	defer server.Stop()
+	go driveBrake(life, w.resources.Brake, cfg.Log)
 	w.Serve(life, ctx.Done())
 	return nil
 }

@@ -23,6 +23,7 @@ var ErrDamaged = errors.New("damaged frontier")
 type Config struct {
 	Pool    *Pool
 	Memory  *memory.Account
+	CPU     Meter // may be nil
 	Store   store.Store
 	NewName func() string // returns a fresh object name; must not block
 	Wake    func()        // background work changed something; must not block

@@ -25,6 +25,12 @@ const (
 	idle = time.Hour // a wait that only a call of wake is expected to end
 )
 
+// A Meter is charged for the turns of a frontier's jobs, and may delay the next.
+type Meter interface {
+	Wait(context.Context)
+	Charge(time.Duration)
+}
+
 // A job is one goroutine's background work for a frontier. The jobs of a pool
 // take turns to compute, a slice each in order of arrival, and wait for the
 // store side by side.
@@ -62,6 +68,9 @@ func (j *job) slice() time.Duration {
 }
 
 func (j *job) beginTurn() {
+	if cpu := j.f.cfg.CPU; cpu != nil {
+		cpu.Wait(j.ctx)
+	}
 	j.carried = <-j.pool.turn
 	j.began = time.Now()
 }
@@ -70,6 +79,9 @@ func (j *job) endTurn() {
 	elapsed := time.Since(j.began)
 	j.busy += elapsed
 	j.f.backgroundNanos.Add(int64(elapsed))
+	if cpu := j.f.cfg.CPU; cpu != nil {
+		cpu.Charge(elapsed)
+	}
 	used := j.carried + elapsed
 	if length := j.slice(); used >= length {
 		time.Sleep(min(used/(length/slice)/2, slice))

@@ -276,3 +276,11 @@ func TestGzipIsUndoneAsATransferCodingAndAsAFileOfAnyName(t *testing.T) {
 		}
 	}
 }
+
+func TestATinyResponseHoldsOnlyItsOwnBytes(t *testing.T) {
+	x := mustParse(t, ok+"\r\ntiny")
+	mustParse(t, ok+"\r\nnext") // It may get the buffer that the first was read into.
+	if text(x.Response()) != ok+"\r\ntiny" || x.Memory() > 256 {
+		t.Errorf("it holds %q in %d bytes", text(x.Response()), x.Memory())
+	}
+}

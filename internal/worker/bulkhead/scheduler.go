@@ -44,6 +44,7 @@ type Scheduler struct {
 type Queue struct {
 	// The queues of one tenant that wait together get as much as a single queue. Empty means no tenant.
 	Tenant string
+	Meter  *Meter // is charged for its steps; may be nil
 
 	steps   []step
 	running int
@@ -224,6 +225,7 @@ func (s *Seat) end(again chan struct{}, free *Seat) (next func(*Seat)) {
 	if s.taken = false; s.watch != nil && !s.watch.Stop() {
 		scheduler.overrun(-1)
 	}
+	q.Meter.Charge(took)
 	if scheduler.isFull() {
 		runtime.Gosched() // requests and replies come before the next page
 		if scheduler.unpolled.Add(int64(took)) > int64(wait.PollInterval) {

@@ -23,6 +23,7 @@ func (h *holder) keepCommitting(p *partition.Partition) {
 	defer crash.Recover(h.Crashed)
 	defer h.cfg.Repacker.Forget(p)
 	for start := (time.Time{}); h.awaitFlush() && wait.Sleep(h.ctx, minCommitGap-time.Since(start)); {
+		h.pipeline.Meter().Wait(h.ctx)
 		start = time.Now()
 		if err := h.enterEpoch(p); err != nil {
 			h.stop(err)
@@ -30,7 +31,10 @@ func (h *holder) keepCommitting(p *partition.Partition) {
 		}
 		charges := h.takeCharges()
 		h.borrowed.beginCommit()
-		if pending := p.BeginCommit(start); pending != nil {
+		began := time.Now()
+		pending := p.BeginCommit(start)
+		h.pipeline.Meter().Charge(time.Since(began))
+		if pending != nil {
 			failpoint.Sleep("no-fence", 250*time.Millisecond) // Pages arrive meanwhile, so a worker that freezes has a commit left to make.
 			if err := h.commit(p, pending); err != nil {
 				h.stop(err)

@@ -11,8 +11,7 @@
 // when the crawl's share is more than its holder has slots for. It stores the records
 // itself, and only then reports the pages, which the holder commits.
 //
-// [Crawls] starts and stops them, as the ledger assigns partitions and the leader grants slots,
-// and holds them back while the worker is short of CPU (brake.go).
+// [Crawls] starts and stops them, as the ledger assigns partitions and the leader grants slots.
 // Each has its own goroutines and locks, and survives a panic in any other. One that
 // ends is thrown away with all that it had not committed, so there is no recovery but that
 // from a crash: the next holder reads the last commit. A restart of the coordinators ends none (bootstrap.go).

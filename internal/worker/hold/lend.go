@@ -34,7 +34,11 @@ func (h *holder) exchange(request *wire.ExchangeRequest) (reply *wire.ExchangeRe
 	defer pprof.SetGoroutineLabels(context.Background())
 	defer crash.Recover(h.Crashed)
 	start := time.Now()
-	defer func() { h.lendingTime.Add(int64(time.Since(start))) }()
+	defer func() {
+		took := time.Since(start)
+		h.lendingTime.Add(int64(took))
+		h.pipeline.Meter().Charge(took)
+	}()
 
 	// The order matters: a renewal stops outdated holders before it extends the permit, so
 	// whoever has seen the longer permit will also see that.

@@ -143,7 +143,7 @@ func New(ctx context.Context, shared *Resources, opts Options) *Pipeline {
 		visits:    map[int64]*visit{},
 	}
 	p.openFlow()
-	p.cpu.Tenant = opts.Tenant
+	p.cpu.Tenant, p.cpu.Meter = opts.Tenant, shared.Brake.Open(opts.Tenant)
 	for class := range p.workspace {
 		p.workspace[class].Tenant = opts.Tenant
 	}
@@ -210,6 +210,7 @@ func (p *Pipeline) Close() {
 		<-p.idle
 	}
 	p.memory.Close()
+	p.Meter().Close()
 	p.closeFlow()
 }
 
@@ -266,7 +267,7 @@ func (p *Pipeline) Limit() crawl.Bottleneck {
 	switch {
 	case p.shared.disk.Delays(p.opts.Crawl):
 		return crawl.ByDisk
-	case p.backlog.recentlyFull():
+	case p.backlog.recentlyFull(), p.Meter().Held():
 		return crawl.ByCPU
 	case !p.memory.MayFetch():
 		return crawl.ByMemory
@@ -276,6 +277,9 @@ func (p *Pipeline) Limit() crawl.Bottleneck {
 
 // CPUTime returns how long the work on the crawl's pages has run.
 func (p *Pipeline) CPUTime() time.Duration { return p.cpu.Spent() }
+
+// Meter returns the crawl's meter at the worker's brake, which is closed with the pipeline.
+func (p *Pipeline) Meter() *bulkhead.Meter { return p.cpu.Meter }
 
 // hasRoom reports whether the later stages can take another response. If they cannot,
 // resume is called once they can.

@@ -61,6 +61,7 @@ type Config struct {
 type Resources struct {
 	Slots    *Slots
 	CPU      *bulkhead.Scheduler
+	Brake    *bulkhead.Brake
 	Memory   *memory.Tree
 	Patterns *crawl.PatternCache
 
@@ -80,6 +81,7 @@ func NewResources(cfg Config) *Resources {
 		headLines:  &wait.Paces{PerSecond: headLinesPerSecond, Burst: headLinesPerSecond},
 		Slots:      newSlots(cfg.Slots),
 		CPU:        bulkhead.NewScheduler(cores, cores, maxOverruns, cfg.Poller),
+		Brake:      bulkhead.NewBrake(cores, cfg.Poller),
 		Memory:     cfg.Memory,
 		Patterns:   cfg.Patterns,
 		cfg:        cfg,

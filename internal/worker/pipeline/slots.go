@@ -134,6 +134,9 @@ func (p *Pipeline) swapSlot(v *visit, next *wire.Task) {
 		if v.slot != nil {
 			s.slicer.Release(now, v.slot, v.takeOverhead(now.Sub(v.slotAt)))
 			v.slot = nil
+			if p.flow.DemandIsMet() {
+				p.Meter().NoteRound(now.Sub(v.slotAt) + time.Duration(v.lent.DelayNs))
+			}
 		}
 		if next != nil {
 			v.slot, v.slotAt = s.slicer.Start(now, p.flow, int(next.Aborts), v), now
