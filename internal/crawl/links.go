@@ -46,9 +46,6 @@ const minSharedEnd = 32
 // Each yields each link. Its URL is valid until the next is yielded. Malformed bytes end the sequence.
 func (l Links) Each() iter.Seq[Link] {
 	return func(yield func(Link) bool) {
-		if len(l) == 0 { // A list of seeds has millions of such entries.
-			return
-		}
 		url := make([]byte, 0, 256)
 		for rest := []byte(l); len(rest) > 0; {
 			head := rest[0]

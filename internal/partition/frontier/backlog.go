@@ -221,13 +221,14 @@ func (b *backlog) append(kind linkKind, e *crawl.Entry, links crawl.Links, count
 	before := len(b.open.plain)
 	b.open.plain = appendBytes(appendEntry(b.open.plain, e, &crawl.Entry{}, kind), links)
 	b.open.links += count
-	for l := range links.Each() {
-		if (link{Link: l, kind: kind, from: e}).isEmbed() {
-			b.open.embeds++
-			b.embeds++
+	if len(links) > 0 { // Each would allocate a buffer for every seed.
+		for l := range links.Each() {
+			if (link{Link: l, kind: kind, from: e}).isEmbed() {
+				b.open.embeds++
+				b.embeds++
+			}
 		}
-	}
-	if len(links) == 0 && e.IsEmbed() && ownLink(kind, e).isEmbed() {
+	} else if e.IsEmbed() && ownLink(kind, e).isEmbed() {
 		b.open.embeds++
 		b.embeds++
 	}
@@ -356,6 +357,7 @@ func eachLink(plain []byte, count int, visit func(link)) error {
 		links := crawl.Links(d.bytes())
 		if len(links) == 0 {
 			counted(ownLink(linkKind(tag), &from))
+			continue // Each would allocate a buffer for every seed.
 		}
 		for l := range links.Each() {
 			counted(link{Link: l, kind: linkKind(tag), from: &from})
