@@ -10,6 +10,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net/http"
@@ -38,7 +39,7 @@ import (
 
 // Config is what a Server works with.
 type Config struct {
-	// CheckContact, unless it is nil, must pass for any call to be answered whose route is not vital. See ledger.Ledger.CheckContact.
+	// CheckContact, unless it is nil, must pass for any call to be answered whose route does not go on in an outage. See ledger.Ledger.CheckContact.
 	CheckContact func() error
 
 	Ledger   *ledger.Ledger
@@ -99,8 +100,8 @@ func New(cfg Config) *Server {
 		Owned: finder, AdminRules: adminRules, Limiters: limiters, Crawls: s.Crawls, Archives: s.Reading, Accounts: s.Admin,
 	})
 	s.router = httpapi.Config{
-		Ledger: cfg.Ledger, CheckContact: cfg.CheckContact, Secret: cfg.Secret, OperatorToken: cfg.OperatorToken,
-		Links: links, Limiters: limiters, Problems: problems, Crawls: s.Crawls,
+		Ledger: cfg.Ledger, CheckContact: cfg.CheckContact, Limiters: limiters, Problems: problems, Crawls: s.Crawls,
+		Authenticator: httpapi.Tokens{Ledger: cfg.Ledger, Links: links, OperatorToken: cmp.Or(cfg.OperatorToken, cfg.Secret)},
 	}
 	return s
 }

@@ -19,15 +19,18 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
 func (s *Service) addWebhookRoutes(r *httpapi.Router) {
-	httpapi.Add(r, httpapi.Route{ID: "create-webhook", Method: http.MethodPost, Path: "/v1/webhooks", Access: httpapi.Admin, NotesKey: true, Status: http.StatusCreated,
+	httpapi.Add(r, httpapi.Route{ID: "create-webhook", Method: http.MethodPost, Path: "/v1/webhooks", Access: httpapi.Admin, Status: http.StatusCreated, Key: httpapi.KeptByHandler,
 		Summary: "Have changes of your crawls' states posted to a URL. Its secret is shown only now"}, s.createWebhook)
 	httpapi.Add(r, httpapi.Route{ID: "list-webhooks", Method: http.MethodGet, Path: "/v1/webhooks", Access: httpapi.Reader,
+		Shows:   httpapi.ShowsTopic(rules.TopicWebhooks),
 		Summary: "List webhooks"}, s.listWebhooks)
 	httpapi.Add(r, httpapi.Route{ID: "get-webhook", Method: http.MethodGet, Path: "/v1/webhooks/{id}", Access: httpapi.Reader,
+		Shows:   httpapi.ShowsTopic(rules.TopicWebhooks),
 		Summary: "Get a webhook, and how its deliveries are going"}, s.getWebhook)
 	httpapi.Add(r, httpapi.Route{ID: "delete-webhook", Method: http.MethodDelete, Path: "/v1/webhooks/{id}", Access: httpapi.Admin,
 		Summary: "Delete a webhook, and the events that wait for it"}, s.deleteWebhook)

@@ -34,7 +34,8 @@ import (
 )
 
 func (s *Service) addImportRoutes(r *httpapi.Router) {
-	httpapi.Add(r, httpapi.Route{ID: "create-import", Method: http.MethodPost, Path: "/v1/imports", Access: httpapi.Curator, NotesKey: true, Status: http.StatusCreated, Archive: true,
+	httpapi.Add(r, httpapi.Route{ID: "create-import", Method: http.MethodPost, Path: "/v1/imports", Access: httpapi.Curator, Status: http.StatusCreated,
+		Key: httpapi.KeptByHandler, Work: httpapi.FileUpload,
 		Upload: &huma.RequestBody{Content: map[string]*huma.MediaType{
 			"application/octet-stream": {Schema: &huma.Schema{Type: huma.TypeString, Format: "binary", Description: "One WARC, ARC or WACZ, plain or in gzip, zstd, bzip2, xz, tar or ZIP, of up to 256 GiB."}},
 			"application/json":         {Schema: r.Schema(reflect.TypeFor[api.ImportRequest]())},
@@ -42,8 +43,10 @@ func (s *Service) addImportRoutes(r *httpapi.Router) {
 		Summary: "Import a WARC, ARC or WACZ file, or all files of a WASAPI list, into a collection",
 		Details: "A file is durable when this returns. The import is a crawl, which can be suspended, resumed, moved and searched like any other."}, s.createImport)
 	httpapi.Add(r, httpapi.Route{ID: "list-imports", Method: http.MethodGet, Path: "/v1/imports", Access: httpapi.Reader,
+		Shows:   httpapi.ShowsTopic(rules.TopicCrawls),
 		Summary: "List imports, newest first"}, s.listImports)
 	httpapi.Add(r, httpapi.Route{ID: "get-import", Method: http.MethodGet, Path: "/v1/imports/{id}", Access: httpapi.Reader,
+		Shows:   httpapi.ShowsTopic(rules.TopicCrawls),
 		Summary: "Get an import and its progress"}, httpapi.OnCrawl(func(ctx context.Context, caller httpapi.Caller, id string) (api.Crawl, error) {
 		return s.cfg.Crawls.Answer(s.cfg.Owned.Import(ctx, caller, id))
 	}))

@@ -13,33 +13,40 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/web/signin"
 )
 
 func (s *Service) addCrawlRoutes(r *httpapi.Router) {
-	httpapi.Add(r, httpapi.Route{ID: "create-crawl", Method: http.MethodPost, Path: "/v1/crawls", Access: httpapi.Curator, NotesKey: true, Status: http.StatusCreated,
+	httpapi.Add(r, httpapi.Route{ID: "create-crawl", Method: http.MethodPost, Path: "/v1/crawls", Access: httpapi.Curator, Status: http.StatusCreated, Key: httpapi.KeptByHandler,
 		Summary: "Submit a crawl. It is durable when this returns",
 		Details: "If the tenant's min_delay_ms is above a default delay, that is the default."}, s.createCrawl)
 	httpapi.Add(r, httpapi.Route{ID: "list-crawls", Method: http.MethodGet, Path: "/v1/crawls", Access: httpapi.Reader,
+		Shows:   httpapi.ShowsTopic(rules.TopicCrawls),
 		Summary: "List crawls, newest first"}, s.listCrawls)
 	httpapi.Add(r, httpapi.Route{ID: "get-crawl", Method: http.MethodGet, Path: "/v1/crawls/{id}", Access: httpapi.Reader,
+		Shows:   httpapi.ShowsTopic(rules.TopicCrawls),
 		Summary: "Get a crawl and its progress"}, httpapi.OnCrawl(s.Crawl))
-	httpapi.Add(r, httpapi.Route{ID: "update-crawl", Method: http.MethodPatch, Path: "/v1/crawls/{id}", Access: httpapi.Curator, NotesKey: true,
+	httpapi.Add(r, httpapi.Route{ID: "update-crawl", Method: http.MethodPatch, Path: "/v1/crawls/{id}", Access: httpapi.Curator, Key: httpapi.KeptByHandler,
 		Summary: "Change a crawl, also while it runs"}, s.updateCrawl)
 	httpapi.Add(r, httpapi.Route{ID: "delete-crawl", Method: http.MethodDelete, Path: "/v1/crawls/{id}", Access: httpapi.Admin,
 		Summary: "Delete a crawl that has ended, and its archive",
 		Details: "Its pages stay in the store, out of sight, for as long as its retries or the revisits of later crawls need them."}, s.deleteCrawl)
-	httpapi.Add(r, httpapi.Route{ID: "suspend-crawl", Method: http.MethodPost, Path: "/v1/crawls/{id}/suspend", Access: httpapi.Curator, Vital: true, NotesKey: true,
+	httpapi.Add(r, httpapi.Route{ID: "suspend-crawl", Method: http.MethodPost, Path: "/v1/crawls/{id}/suspend", Access: httpapi.Curator,
+		Key: httpapi.KeptByHandler, InOutage: httpapi.GoesOn,
 		Summary: "Stop fetching until the crawl is resumed"}, onChange("suspend", s.SuspendCrawl))
-	httpapi.Add(r, httpapi.Route{ID: "resume-crawl", Method: http.MethodPost, Path: "/v1/crawls/{id}/resume", Access: httpapi.Curator, NotesKey: true,
+	httpapi.Add(r, httpapi.Route{ID: "resume-crawl", Method: http.MethodPost, Path: "/v1/crawls/{id}/resume", Access: httpapi.Curator, Key: httpapi.KeptByHandler,
 		Summary: "Carry on with a suspended or paused crawl"}, onChange("resume", s.ResumeCrawl))
-	httpapi.Add(r, httpapi.Route{ID: "cancel-crawl", Method: http.MethodPost, Path: "/v1/crawls/{id}/cancel", Access: httpapi.Curator, Vital: true, Final: true,
+	httpapi.Add(r, httpapi.Route{ID: "cancel-crawl", Method: http.MethodPost, Path: "/v1/crawls/{id}/cancel", Access: httpapi.Curator,
+		Key: httpapi.NotKept, InOutage: httpapi.GoesOn,
 		Summary: "End a crawl, and keep what it has saved"}, httpapi.OnCrawl(s.CancelCrawl))
-	httpapi.Add(r, httpapi.Route{ID: "retry-crawl", Method: http.MethodPost, Path: "/v1/crawls/{id}/retry", Access: httpapi.Curator, NotesKey: true, Status: http.StatusCreated, Long: true,
+	httpapi.Add(r, httpapi.Route{ID: "retry-crawl", Method: http.MethodPost, Path: "/v1/crawls/{id}/retry", Access: httpapi.Curator, Status: http.StatusCreated,
+		Key: httpapi.KeptByHandler, Work: httpapi.IndexScan,
 		Summary: "Make a new crawl of the URLs of an ended one that failed, were cut short or got an error that may pass",
 		Details: "It has the old crawl's settings, apart from those in the body, and follows links to the pages that the old one lacks. " +
 			"It is refused with 409 if there are no such URLs."}, s.retryCrawl)
 	httpapi.Add(r, httpapi.Route{ID: "list-partitions", Method: http.MethodGet, Path: "/v1/crawls/{id}/partitions", Access: httpapi.Reader,
+		Shows:   httpapi.ShowsTopic(rules.TopicCrawls),
 		Summary: "Show which worker holds a crawl, and under which fencing token"}, s.listPartitions)
 }
 

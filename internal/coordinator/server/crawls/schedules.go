@@ -12,21 +12,25 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/sys/calendar"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
 func (s *Service) addScheduleRoutes(r *httpapi.Router) {
-	httpapi.Add(r, httpapi.Route{ID: "create-schedule", Method: http.MethodPost, Path: "/v1/schedules", Access: httpapi.Curator, NotesKey: true, Status: http.StatusCreated,
+	httpapi.Add(r, httpapi.Route{ID: "create-schedule", Method: http.MethodPost, Path: "/v1/schedules", Access: httpapi.Curator, Status: http.StatusCreated, Key: httpapi.KeptByHandler,
 		Summary: "Make a crawl again and again, at the times of a cron line",
 		Details: "Each run is made exactly once, and one is skipped while the last has not ended."}, s.createSchedule)
 	httpapi.Add(r, httpapi.Route{ID: "list-schedules", Method: http.MethodGet, Path: "/v1/schedules", Access: httpapi.Reader,
+		Shows:   httpapi.ShowsTopic(rules.TopicSchedules),
 		Summary: "List schedules, newest first"}, s.listSchedules)
 	httpapi.Add(r, httpapi.Route{ID: "get-schedule", Method: http.MethodGet, Path: "/v1/schedules/{id}", Access: httpapi.Reader,
+		Shows:   httpapi.ShowsTopic(rules.TopicSchedules),
 		Summary: "Get a schedule, and what became of its last run"}, s.getSchedule)
 	httpapi.Add(r, httpapi.Route{ID: "list-schedule-seeds", Method: http.MethodGet, Path: "/v1/schedules/{id}/seeds", Access: httpapi.Reader,
+		Shows:   httpapi.ShowsTopic(rules.TopicSchedules),
 		Summary: "List all the seeds of a schedule"}, s.listScheduleSeeds)
-	httpapi.Add(r, httpapi.Route{ID: "update-schedule", Method: http.MethodPatch, Path: "/v1/schedules/{id}", Access: httpapi.Curator, NotesKey: true,
+	httpapi.Add(r, httpapi.Route{ID: "update-schedule", Method: http.MethodPatch, Path: "/v1/schedules/{id}", Access: httpapi.Curator, Key: httpapi.KeptByHandler,
 		Summary: "Change or pause a schedule. The runs that it has made carry on as they are"}, s.updateSchedule)
 	httpapi.Add(r, httpapi.Route{ID: "delete-schedule", Method: http.MethodDelete, Path: "/v1/schedules/{id}", Access: httpapi.Admin,
 		Summary: "Delete a schedule. Its crawls stay, and carry on"}, s.deleteSchedule)

@@ -26,6 +26,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/seedfile"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/seedlist"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -42,17 +43,19 @@ func (s *Service) addSeedRoutes(r *httpapi.Router) {
 	const lines = "One URL or name a line, or a table with a column of them; perhaps gzipped; up to 50 million. Headings and notes are passed over."
 	text := &huma.MediaType{Schema: &huma.Schema{Type: huma.TypeString, Description: lines}}
 	object := &huma.MediaType{Schema: r.Schema(reflect.TypeFor[api.SeedsRequest]())}
-	httpapi.Add(r, httpapi.Route{ID: "create-seed-list", Method: http.MethodPost, Path: "/v1/seed-lists", Access: httpapi.Curator, NotesKey: true, Status: http.StatusCreated,
+	httpapi.Add(r, httpapi.Route{ID: "create-seed-list", Method: http.MethodPost, Path: "/v1/seed-lists", Access: httpapi.Curator, Status: http.StatusCreated, Key: httpapi.KeptByHandler,
 		Upload:  &huma.RequestBody{Content: map[string]*huma.MediaType{"text/plain": text}},
 		Summary: "Upload a list of seeds, which crawls can name for a week"}, s.createSeedList)
-	httpapi.Add(r, httpapi.Route{ID: "preview-seed-list", Method: http.MethodPost, Path: "/v1/seed-lists/preview", Access: httpapi.Curator, Harmless: true,
+	httpapi.Add(r, httpapi.Route{ID: "preview-seed-list", Method: http.MethodPost, Path: "/v1/seed-lists/preview", Access: httpapi.Curator,
+		Shows:   httpapi.ShowsTopic(rules.TopicSeedLists),
 		Upload:  &huma.RequestBody{Content: map[string]*huma.MediaType{"text/plain": text}},
 		Summary: "See how a text of seeds is read, without storing it"}, s.previewSeedList)
 	httpapi.Add(r, httpapi.Route{ID: "list-seed-lists", Method: http.MethodGet, Path: "/v1/seed-lists", Access: httpapi.Reader,
+		Shows:   httpapi.ShowsTopic(rules.TopicSeedLists),
 		Summary: "List your seed lists"}, s.listSeedLists)
 	httpapi.Add(r, httpapi.Route{ID: "delete-seed-list", Method: http.MethodDelete, Path: "/v1/seed-lists/{id}", Access: httpapi.Curator,
 		Summary: "Delete a seed list, which takes an admin unless you uploaded it. Crawls that have named it still get all its seeds"}, s.deleteSeedList)
-	httpapi.Add(r, httpapi.Route{ID: "add-seeds", Method: http.MethodPost, Path: "/v1/crawls/{id}/seeds", Access: httpapi.Curator, NotesKey: true,
+	httpapi.Add(r, httpapi.Route{ID: "add-seeds", Method: http.MethodPost, Path: "/v1/crawls/{id}/seeds", Access: httpapi.Curator, Key: httpapi.KeptByHandler,
 		Upload:  &huma.RequestBody{Content: map[string]*huma.MediaType{"text/plain": text, "application/json": object}},
 		Summary: "Add seeds to a crawl that has not ended. It cannot finish without them once this has returned"}, s.addSeeds)
 }

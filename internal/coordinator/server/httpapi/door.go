@@ -24,8 +24,6 @@ const keyHeader, maxKeyLength = "Idempotency-Key", 256
 
 var errLapsed = fmt.Errorf("%w: this coordinator has not reached the store for two minutes; crawls can still be suspended and cancelled", ErrUnavailable)
 
-func (rt Route) changes() bool { return rt.Method != http.MethodGet && !rt.Harmless }
-
 func keyParameter() *huma.Param {
 	return &huma.Param{Name: keyHeader, In: "header", Schema: &huma.Schema{Type: huma.TypeString, MaxLength: new(maxKeyLength)},
 		Description: "A repeat with the same key changes nothing, and returns what the first call made, as it is now."}
@@ -40,7 +38,7 @@ func throughDoor[I, O any](router *Router, rt Route, handler func(context.Contex
 		if len([]rune(key)) > maxKeyLength {
 			return nil, Invalid("header."+keyHeader, "it may have %d characters", maxKeyLength)
 		}
-		if call.OnlyIfRefused = rt.NotesKey; rt.NotesKey {
+		if call.OnlyIfRefused = rt.Key == KeptByHandler; call.OnlyIfRefused {
 			caller.Key = key
 		}
 		if key != "" && rt.hasKeyAtDoor() { // It includes what is asked for, so that a key which is used again by mistake loses no change.
@@ -81,7 +79,7 @@ func withoutState(err error) error {
 
 // hasKeyAtDoor reports whether the door notes its key, if only when it is refused. A late call that only makes or adds something undoes nothing.
 func (rt Route) hasKeyAtDoor() bool {
-	return !rt.Final && (!rt.NotesKey || rt.Status != http.StatusCreated && rt.Upload == nil)
+	return rt.Key != NotKept && (rt.Key != KeptByHandler || rt.Status != http.StatusCreated && rt.Upload == nil)
 }
 
 // isRefusal reports whether an error rests on the ledger's state.

@@ -34,7 +34,7 @@ func TestAChangeWithoutAKeyIsGivenUpByTheTimeOfItsArrivalAndNotOfItsReading(t *t
 	if !late.conn.hungUp(late.patience(Route{})) {
 		t.Error("it may still be made")
 	}
-	if late.conn.hungUp(keyed.patience(Route{})) || late.conn.hungUp(late.patience(Route{Long: true})) || late.conn.hungUp(time.Hour) {
+	if late.conn.hungUp(keyed.patience(Route{})) || late.conn.hungUp(late.patience(Route{Work: IndexScan})) || late.conn.hungUp(time.Hour) {
 		t.Error("a change is given up that has a key, or more time")
 	}
 }

@@ -44,3 +44,8 @@ func HidePassword(spec *crawl.Spec) error {
 	}
 	return nil
 }
+
+// IDPath names something other than a crawl.
+type IDPath struct {
+	ID string `path:"id"`
+}

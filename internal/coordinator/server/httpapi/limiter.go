@@ -40,13 +40,13 @@ const (
 
 func (rt Route) kind() CallKind {
 	switch {
-	case rt.Download:
+	case rt.Work == Download:
 		return downloads
-	case rt.Archive:
+	case rt.Work == FileUpload:
 		return archives
-	case rt.Upload != nil, rt.Long:
+	case rt.Upload != nil, rt.Work == IndexScan:
 		return Uploads
-	case rt.Costly:
+	case rt.Work == Preview:
 		return previews
 	case rt.Method == http.MethodGet:
 		return Reads

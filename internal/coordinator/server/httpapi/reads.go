@@ -4,10 +4,10 @@ package httpapi
 // answer waits for the store, and is then a 503 like that change's own. Changes that the answer does not show never delay it.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
-	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -16,28 +16,32 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
 
-// shownBy says what a route's answer shows, by the folder of its path. A folder that is not named here shows all of the caller's.
-func shownBy(rt Route, r *http.Request, caller Caller) rules.Shown {
-	shown := rules.Shown{Tenant: caller.ListsFor(r.URL.Query().Get("tenant"))}
-	name := r.PathValue("id") + r.PathValue("name")
-	folder, _, _ := strings.Cut(strings.TrimPrefix(rt.Path, "/v1/"), "/")
-	switch topic := rules.Topic(folder); {
-	case strings.HasPrefix(rt.Path, WASAPIPath), topic == rules.TopicCrawls && (rt.Basic || rt.Harmless && !rt.Costly): // pages and links
-		shown.Subjects = []rules.Subject{{Topic: rules.TopicArchives, Name: name}}
-	case topic == rules.TopicCrawls, folder == "imports":
-		shown.Subjects = []rules.Subject{{Topic: rules.TopicCrawls, Name: name}}
-	case topic == rules.TopicTenants && name != "":
-		shown.Tenant = name
-		fallthrough
-	case topic == rules.TopicTenants, folder == "me": // They count the tenant's crawls.
-		shown.Subjects = []rules.Subject{{Topic: rules.TopicTenants}, {Topic: rules.TopicCrawls}, {Topic: rules.TopicTokens}}
-	case topic == rules.TopicCollections, topic == rules.TopicSchedules, topic == rules.TopicBlocks, topic == rules.TopicSeedLists,
-		topic == rules.TopicWebhooks, topic == rules.TopicTokens, topic == rules.TopicHosts:
-		shown.Subjects = []rules.Subject{{Topic: topic, Name: name}}
-	default:
-		shown.Subjects = []rules.Subject{{}}
+// Shows says which of the users' changes a read's answer may show. When in doubt, use ShowsEverything:
+// a read that names too much only waits more often, but one that names too little can show a change that is then lost.
+type Shows func(r *http.Request, caller Caller) rules.Shown
+
+// ShowsTopic is for a read of the one thing that {id} or {name} names in its path, or else of all things of a topic.
+func ShowsTopic(topic rules.Topic) Shows {
+	return func(r *http.Request, caller Caller) rules.Shown {
+		return rules.Shown{Tenant: tenantShown(r, caller), Subjects: []rules.Subject{{Topic: topic, Name: r.PathValue("id") + r.PathValue("name")}}}
 	}
-	return shown
+}
+
+// ShowsAccount is for a read of tenants, or of the one that {name} names. Such an answer also counts their crawls.
+func ShowsAccount(r *http.Request, caller Caller) rules.Shown {
+	return rules.Shown{
+		Tenant:   cmp.Or(r.PathValue("name"), tenantShown(r, caller)),
+		Subjects: []rules.Subject{{Topic: rules.TopicTenants}, {Topic: rules.TopicCrawls}, {Topic: rules.TopicTokens}},
+	}
+}
+
+// ShowsEverything is for a read that may show any change to what the caller can see.
+func ShowsEverything(r *http.Request, caller Caller) rules.Shown {
+	return rules.Shown{Tenant: tenantShown(r, caller), Subjects: []rules.Subject{{}}}
+}
+
+func tenantShown(r *http.Request, caller Caller) string {
+	return caller.ListsFor(r.URL.Query().Get("tenant"))
 }
 
 // confirmedRead wraps the handler of a route that changes nothing.

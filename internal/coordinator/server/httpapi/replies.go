@@ -31,3 +31,15 @@ func OptionalTime(unixNano int64) *time.Time {
 
 // MaxPageBytes ends a page early. A reply is encoded in memory, and 1,000 crawls may have a megabyte of seeds each.
 const MaxPageBytes = 2 << 20
+
+// Reply is an answer that consists of a JSON body.
+type Reply[T any] struct{ Body T }
+
+// Created is the reply to a call that has made something.
+type Created[T any] struct {
+	Location string `header:"Location"`
+	Body     T
+}
+
+// ReplyWith turns the results of an operation into those of a handler.
+func ReplyWith[T any](body T, err error) (*Reply[T], error) { return &Reply[T]{body}, err }

@@ -1,78 +1,85 @@
 package httpapi
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net/http"
-	"strconv"
-	"strings"
-	"sync"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
-	"github.com/danielgtaylor/huma/v2/adapters/humago"
-
-	"github.com/harborlight/fairshare/internal/ledger/kv"
-	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
 
-// A Route is one operation, and the terms on which it runs.
+// WASAPIPath is the root of the routes whose clients may wait to be asked for a password.
+const WASAPIPath = "/wasapi/v1/webdata"
+
+// A Route is one operation, and the terms on which it runs. It is a read if it has Shows, and otherwise a change.
+// The zero value of each property from Accepts on is the usual one.
 type Route struct {
 	ID, Method, Path, Summary string
 	Details                   string // for OpenAPI: what is too long for a field's tag
+	Status                    int    // of success; zero: 200, or 204 without a body
 
-	Status    int                       // of success; zero: 200, or 204 without a body
-	Access    Access                    // required
-	Harmless  bool                      // it changes nothing, although it is no GET
-	Vital     bool                      // it goes on after two minutes without the store: a change for all, and a read for the operator, which never waits
-	NotesKey  bool                      // its transaction keeps Caller.Key with what it makes or changes; the door notes any other's
-	Final     bool                      // nothing can follow it that a repeat would undo, and a repeat must finish its steps, so its key is not noted
-	Download  bool                      // it may last long, and a signature will do for a token
-	Basic     bool                      // the token may come as a password, which is how WASAPI's clients and pywb send it
-	ReadToken bool                      // a read token of the crawl will do
-	Costly    bool                      // it takes a worker's time, and many reads from the store
-	Long      bool                      // it may read a whole index, and has its own time limit
-	Archive   bool                      // its upload may have gigabytes
-	Upload    *huma.RequestBody         // if set, the handler reads such a body itself, and has its own time limits
-	Replies   map[string]*huma.Response // for those that OpenAPI cannot derive
+	Access Access // required
+	Shows  Shows  // required for a GET that needs a token, and for any other call that changes nothing
+
+	Accepts  Proofs
+	Work     Work
+	Key      KeyKeeper // for a change
+	InOutage OutageRule
+
+	Upload  *huma.RequestBody         // if set, the handler reads such a body itself, and has its own time limits
+	Replies map[string]*huma.Response // for those that OpenAPI cannot derive
 }
+
+// Work is how much a call may cost. It decides the call's limiter and its time limit.
+type Work int
+
+const (
+	// Brief is for a call that ends within CallTimeout, or that only reads its Upload.
+	Brief Work = iota
+	// Download is for a call that may send a file for hours. Pages of other origins may read its answer.
+	Download
+	// Preview is for a call that takes a worker's time, and many reads from the store.
+	Preview
+	// IndexScan is for a call that may read a whole index, and has a time limit of its own.
+	IndexScan
+	// FileUpload is for a call whose Upload may have gigabytes.
+	FileUpload
+)
+
+// A KeyKeeper says who remembers the Idempotency-Key of a change, so that a repeat of the call changes nothing.
+type KeyKeeper int
+
+const (
+	// KeptByGuard leaves the key to the mutation guard. The handler need do nothing.
+	KeptByGuard KeyKeeper = iota
+	// KeptByHandler gives the handler the key as Caller.Key. Its transaction must store the key with what it makes or changes.
+	KeptByHandler
+	// NotKept is for a change that a repeat cannot undo, and whose steps a repeat must finish, such as a cancel.
+	NotKept
+)
+
+// An OutageRule says what a route does once its coordinator has been without the store for two minutes.
+type OutageRule int
+
+const (
+	// Refused routes answer 503.
+	Refused OutageRule = iota
+	// GoesOn is for a change that anyone must still be able to make, or for a read that the operator needs then.
+	// The operator's read never waits for the store. The same read by a tenant is refused.
+	GoesOn
+)
+
+// changes reports whether the route may change something.
+func (rt Route) changes() bool { return rt.Method != http.MethodGet && rt.Shows == nil }
 
 // isTimed reports whether its calls have CallTimeout.
-func (rt Route) isTimed() bool { return !rt.Download && !rt.Long && rt.Upload == nil }
-
-// Reply is an answer that consists of a JSON body.
-type Reply[T any] struct{ Body T }
-
-// Created is the reply to a call that has made something.
-type Created[T any] struct {
-	Location string `header:"Location"`
-	Body     T
+func (rt Route) isTimed() bool {
+	return rt.Work != Download && rt.Work != IndexScan && rt.Upload == nil
 }
 
-// IDPath names something other than a crawl.
-type IDPath struct {
-	ID string `path:"id"`
-}
-
-func ReplyWith[T any](body T, err error) (*Reply[T], error) { return &Reply[T]{body}, err }
-
-// An admission is a call that admit has let through.
-type admission struct {
-	caller  Caller
-	key     string // its Idempotency-Key
-	conn    *conn
-	shown   rules.Shown                    // by its answer, if it changes nothing
-	lapsed  error                          // of checkContact, if its route is vital
-	waited  time.Duration                  // for its turn
-	decoded func()                         // says that its body is, or will never be; it may be called twice
-	leave   func()                         // frees its place in the limiter; it may be called twice
-	pay     func(work time.Duration) error // returns once its tenant has paid for that
-}
-
-type admissionKey struct{}
-
-// Add serves a route with a handler, whose errors For turns into answers.
+// Add serves a route with a handler, whose errors Problems turns into answers.
+// It panics if the route does not say who may call it, or what it shows.
 func Add[I, O any](router *Router, rt Route, handler func(context.Context, Caller, *I) (*O, error)) {
 	op := huma.Operation{
 		OperationID:     rt.ID,
@@ -89,16 +96,18 @@ func Add[I, O any](router *Router, rt Route, handler func(context.Context, Calle
 	if rt.Access != Anyone {
 		op.Security = []map[string][]string{{"token": {}}}
 	}
-	if rt.Basic {
+	if rt.Accepts.has(Password) {
 		op.Security = append(op.Security, map[string][]string{"password": {}})
 	}
-	if rt.Download {
+	if rt.Work == Download {
 		router.mux.HandleFunc("OPTIONS "+rt.Path, answerPreflight)
 	}
 	if rt.changes() {
 		op.Parameters, handler = []*huma.Param{keyParameter()}, throughDoor(router, rt, handler)
-	} else if rt.Access != Anyone {
+	} else if rt.Shows != nil {
 		handler = confirmedRead(router, rt, handler)
+	} else if rt.Access != Anyone {
+		panic("the route " + rt.ID + " does not say what it shows")
 	}
 	rt.Access.document(&op)
 	huma.Register(router.routes, op, func(ctx context.Context, in *I) (*O, error) {
@@ -126,104 +135,3 @@ func Add[I, O any](router *Router, rt Route, handler func(context.Context, Calle
 		path.Post.RequestBody = rt.Upload
 	}
 }
-
-// admit lets a call through once its caller is known and has a turn.
-func (router *Router) admit(rt Route) func(huma.Context, func(huma.Context)) {
-	return func(ctx huma.Context, next func(huma.Context)) {
-		if rt.Access == Anyone {
-			next(ctx)
-			return
-		}
-		// Replay tools and backups ask for one thing after another. Only the top of a report is polled.
-		if (rt.Download || rt.Basic) && ctx.Query("top") == "" {
-			r, w := humago.Unwrap(ctx)
-			ctx = humago.NewContext(ctx.Operation(), r.WithContext(kv.Hurried(r.Context())), w)
-		}
-		r, w := humago.Unwrap(ctx)
-		if rt.Download {
-			allowOtherOrigins(w.Header())
-		}
-		arrived := time.Now()
-		caller, err := router.authorize(r, rt)
-		lapsed := router.checkContact()
-		if err != nil || !rt.Vital || !rt.changes() && !caller.Operator {
-			err = cmp.Or(lapsed, err) // A refusal may be out of date too.
-		}
-		if err != nil {
-			if strings.HasPrefix(rt.Path, WASAPIPath) { // Some clients send a password only when they are asked.
-				w.Header().Set("WWW-Authenticate", `Basic realm="fairshare"`)
-			}
-			router.refuse(ctx, err)
-			return
-		}
-		admitted := admission{caller: caller, key: r.Header.Get(keyHeader), conn: connOf(r), leave: func() {}, pay: func(time.Duration) error { return nil }}
-		if admitted.lapsed = lapsed; !rt.changes() && !(rt.Vital && caller.Operator) {
-			admitted.shown = shownBy(rt, r, caller)
-		}
-		if !caller.Operator {
-			limiter := router.cfg.Limiters.of(caller.Tenant, rt.kind())
-			if caller.ByLink {
-				limiter = router.cfg.Limiters.of(caller.Tenant, links)
-			}
-			queued := time.Now()
-			if err := limiter.enter(r.Context()); err != nil {
-				router.refuse(ctx, err)
-				return
-			}
-			admitted.leave, admitted.waited = sync.OnceFunc(limiter.leave), time.Since(queued)
-			admitted.pay = router.cfg.Limiters.of(caller.Tenant, UploadWork).meter(r.Context())
-			if rt.Archive {
-				admitted.pay = limiter.meter(r.Context())
-			}
-			defer admitted.leave()
-			defer func() { limiter.charge((bodyBytes(r) + w.(*replyWriter).jsonBytes) / BytesPerCall) }()
-			if rt.kind() == Uploads || rt.Archive || rt.Download || rt.Basic {
-				defer router.cutOnRecall(r, rt, arrived)()
-			}
-			if rt.Upload == nil && bodyBytes(r) > SmallBodyBytes {
-				decoded, free, err := router.receive(r, caller.Tenant)
-				if err != nil {
-					router.refuse(ctx, err)
-					return
-				}
-				defer free()
-				defer decoded()
-				admitted.decoded, w.(*replyWriter).beforeReply = decoded, decoded
-			}
-		}
-		next(huma.WithValue(ctx, admissionKey{}, admitted))
-	}
-}
-
-// checkContact fails if this coordinator has been without the store for too long to answer users.
-func (router *Router) checkContact() error {
-	if router.cfg.CheckContact == nil || router.cfg.CheckContact() == nil {
-		return nil
-	}
-	return errLapsed
-}
-
-// bodyBytes assumes the worst of a body that did not state its length.
-func bodyBytes(r *http.Request) int {
-	if r.ContentLength < 0 {
-		return MaxBodyBytes
-	}
-	return int(min(r.ContentLength, MaxBodyBytes))
-}
-
-func (router *Router) refuse(ctx huma.Context, err error) {
-	_, w := humago.Unwrap(ctx)
-	WriteProblem(w, router.cfg.Problems.For(ctx.Operation().OperationID, err))
-}
-
-func (router *Router) measure(ctx huma.Context, next func(huma.Context)) {
-	start := time.Now()
-	next(ctx)
-	_, w := humago.Unwrap(ctx)
-	id := ctx.Operation().OperationID
-	router.calls.WithLabelValues(id, strconv.Itoa(w.(*replyWriter).status)).Inc()
-	router.seconds.WithLabelValues(id).Observe(time.Since(start).Seconds())
-}
-
-// WASAPI is how preservation systems fetch from Archive-It and its like. Its names are theirs.
-const WASAPIPath = "/wasapi/v1/webdata"

@@ -2,8 +2,8 @@
 // It knows no route itself. The packages beside it add theirs with Add.
 //
 // A call passes these steps, in this order:
-//  1. Its token or link names a Caller (auth.go), whose role must allow the call (access.go).
-//  2. It waits among that tenant's calls (limiter.go).
+//  1. The Authenticator names its Caller (auth.go), and Authorize checks that caller's role (access.go).
+//  2. It waits among that tenant's calls (admit.go, limiter.go).
 //  3. Its parameters and its body are checked (parameters.go, bodies.go).
 //  4. Its handler runs, inside the mutation guard if it may change something (door.go), and otherwise as a confirmed read (reads.go).
 //
@@ -50,15 +50,12 @@ const (
 // Config is all that a Router needs.
 type Config struct {
 	Ledger *ledger.Ledger
-	// CheckContact, unless it is nil, must pass for any call to be answered whose route is not vital. See ledger.Ledger.CheckContact.
+	// CheckContact, unless it is nil, must pass for any call to be answered whose route does not go on in an outage. See ledger.Ledger.CheckContact.
 	CheckContact func() error
 
-	Secret        string // the cluster's
-	OperatorToken string // empty: Secret
-
-	Links    Links
-	Limiters *Limiters
-	Problems Problems
+	Authenticator Authenticator
+	Limiters      *Limiters
+	Problems      Problems
 	// Crawls describes a cancelled crawl again, once its counts are final.
 	Crawls interface {
 		Crawl(ctx context.Context, caller Caller, id string) (api.Crawl, error)

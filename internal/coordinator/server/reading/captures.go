@@ -18,14 +18,17 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
 func (s *Service) addCaptureRoutes(r *httpapi.Router) {
-	httpapi.Add(r, httpapi.Route{ID: "lookup-collection-cdx", Access: httpapi.Reader, Method: http.MethodGet, Path: "/v1/collections/{name}/cdx", Basic: true, Replies: cdxReplies(r),
+	httpapi.Add(r, httpapi.Route{ID: "lookup-collection-cdx", Access: httpapi.Reader, Method: http.MethodGet, Path: "/v1/collections/{name}/cdx", Replies: cdxReplies(r),
+		Shows: httpapi.ShowsTopic(rules.TopicCollections), Accepts: httpapi.Password,
 		Summary: "Find every capture of a URL in a collection's ended crawls, as pywb's CDX server does",
 		Details: "A line's filename begins with the id of its crawl, whose /warc?name=FILENAME serves the record by Range."}, s.lookUpInCollection)
 	httpapi.Add(r, httpapi.Route{ID: "search-pages", Access: httpapi.Reader, Method: http.MethodGet, Path: "/v1/collections/{name}/pages",
+		Shows:   httpapi.ShowsTopic(rules.TopicCollections),
 		Summary: "Find a collection's pages by words in their titles and URLs, newest first"}, s.searchPages)
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/export"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/web/pagetext"
 )
 
@@ -51,6 +52,7 @@ func (s *Service) addOutputRoutes(r *httpapi.Router) {
 	report.Details += " To poll, use ?top=. That is cheap at any size."
 	httpapi.Add(r, report, s.report)
 	httpapi.Add(r, httpapi.Route{ID: "get-activity", Method: http.MethodGet, Path: "/v1/crawls/{id}/activity", Access: httpapi.Reader,
+		Shows:   httpapi.ShowsTopic(rules.TopicCrawls),
 		Summary: "Show the latest URLs, errors and busiest hosts. It is cheap to poll at any size"}, s.activity)
 }
 
@@ -61,7 +63,8 @@ func reportOutput() output {
 
 func (o output) route(replies map[string]*huma.Response) httpapi.Route {
 	return httpapi.Route{ID: "download-" + string(o.format), Method: http.MethodGet, Path: "/v1/crawls/{id}/" + string(o.format), Access: httpapi.Reader,
-		Download: true, Summary: o.summary, Replies: replies,
+		Shows: httpapi.ShowsTopic(rules.TopicCrawls), Work: httpapi.Download, Accepts: httpapi.SignedLink,
+		Summary: o.summary, Replies: replies,
 		Details: resuming + " A reader that makes many requests while the crawl runs needs ?version=, the number that begins the ETag."}
 }
 

@@ -18,10 +18,12 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
 
 func (s *Service) addReadTokenRoute(r *httpapi.Router) {
-	httpapi.Add(r, httpapi.Route{ID: "create-read-token", Method: http.MethodPost, Path: "/v1/crawls/{id}/read-token", Access: httpapi.Reader, Harmless: true,
+	httpapi.Add(r, httpapi.Route{ID: "create-read-token", Method: http.MethodPost, Path: "/v1/crawls/{id}/read-token", Access: httpapi.Reader,
+		Shows:   httpapi.ShowsTopic(rules.TopicArchives),
 		Summary: "Make a token for pywb, which can only read this crawl's /cdx and /warc",
 		Details: "It lasts until the tenant's own token changes."}, s.createReadToken)
 }

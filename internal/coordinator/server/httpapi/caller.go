@@ -1,0 +1,46 @@
+package httpapi
+
+import (
+	"time"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// A Caller is whoever made a request.
+type Caller struct {
+	Tenant   string
+	Operator bool     // sees every crawl, and has no tenant limits
+	Role     api.Role // of its token; without one it may do nothing that a handler checks
+	Name     string   // of its token
+	// Key, unless it is empty, names the change that is asked for, which is then made only once. See KeptByHandler.
+	Key string
+
+	Token     *wire.TokenRecord // its own, or the one that made its link; nil for the operator's
+	ByLink    bool              // it has a download link or a read token, and not the token itself
+	ReadsOnly bool              // it has a read token
+}
+
+// Identity tells a caller's token from all others, which its name does not.
+func (c Caller) Identity() string {
+	if c.Token == nil {
+		return "operator"
+	}
+	return "token " + c.Token.Id
+}
+
+// Asking makes a change's content part of its key, so that a key which is used again by mistake loses no change.
+func (c Caller) Asking(content string) Caller {
+	if c.Key != "" {
+		c.Key += "\x00" + content
+	}
+	return c
+}
+
+// ExpiryOf returns nil for a token that does not expire.
+func ExpiryOf(token *wire.TokenRecord) *time.Time {
+	if token.GetExpiresUnixMs() == 0 {
+		return nil
+	}
+	return new(time.UnixMilli(token.ExpiresUnixMs).UTC())
+}
