@@ -43,7 +43,7 @@ func TestARefusedChangeIsRefusedAgainOnceItCouldBeMade(t *testing.T) {
 		collection = `POST /v1/collections {"name": "c"}`
 		schedule   = `POST /v1/schedules {"cron": "@yearly", "crawl": {"seeds": ["http://a.test/"], "collection": "c"}}`
 	)
-	for name, c := range map[string]doorCase{
+	for name, c := range map[string]mutationCase{
 		"running": {before: []string{crawl}, call: "DELETE /v1/crawls/ID", inverse: []string{"POST /v1/crawls/ID/cancel"}},
 		"named":   {before: []string{collection, schedule}, call: "DELETE /v1/collections/c", inverse: []string{"DELETE /v1/schedules/ID"}},
 		"absent":  {call: `PATCH /v1/collections/c {"access": "public"}`, inverse: []string{collection}},
@@ -61,7 +61,7 @@ func TestARefusedChangeIsRefusedAgainOnceItCouldBeMade(t *testing.T) {
 
 func TestARepeatedDeletionOfAnImportSucceeds(t *testing.T) {
 	_, operator := start(t)
-	c := doorCases()["delete-import"]
+	c := mutationCases()["delete-import"]
 	c.before = c.before[:2] // The deletion cancels it too.
 	u := c.begin(operator, "library")
 	for range 2 {
@@ -76,7 +76,7 @@ func TestARepeatedRetryOutlastsItsCrawl(t *testing.T) {
 	site := httptest.NewServer(&mendingSite{pages: map[string]string{"news.test/": `<a href=/broken></a>`}, broken: map[string]int{"news.test/broken": 1}})
 	defer site.Close()
 	cluster := localtest.StartWith(t, "*="+site.Listener.Addr().String())
-	u := &doorUser{user: user{t, cluster.URL, cluster.Token}}
+	u := &mutationUser{user: user{t, cluster.URL, cluster.Token}}
 	old := "/v1/crawls/" + cluster.Finished(t, localtest.Hasty("http://news.test/")).ID
 	first := u.succeedWith("POST "+old+"/retry {}", "key").json["id"]
 	u.succeed("DELETE " + old)

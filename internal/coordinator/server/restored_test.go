@@ -17,7 +17,7 @@ import (
 	"github.com/harborlight/fairshare/internal/sys/ports"
 )
 
-// effects has what the look of each of the doorCases shows once its call is made, or with "!" no longer does.
+// effects has what the look of each of the mutationCases shows once its call is made, or with "!" no longer does.
 func effects() map[string]string {
 	return map[string]string{
 		"create-crawl": "NAME.test", "update-crawl": `"weight":2`, "suspend-crawl": `"suspended"`, "resume-crawl": `!"suspended"`,
@@ -33,7 +33,7 @@ func effects() map[string]string {
 	}
 }
 
-func (u *doorUser) shows(c doorCase, effect string) (bool, string) {
+func (u *mutationUser) shows(c mutationCase, effect string) (bool, string) {
 	look, _ := u.spell("GET " + c.look)
 	got := string(u.insist(look, "", "").raw)
 	texts, absent := strings.CutPrefix(strings.ReplaceAll(effect, "NAME", u.name), "!")
@@ -84,7 +84,7 @@ func TestEveryConfirmedChangeSurvivesARestoreFromTheStoreAlone(t *testing.T) {
 	t.Parallel()
 	var stopping sync.WaitGroup // A worker without its store takes long.
 	defer stopping.Wait()
-	for id, c := range doorCases() {
+	for id, c := range mutationCases() {
 		cluster := localtest.Start(t)
 		t.Run(id, func(t *testing.T) {
 			u := c.begin(user{t, cluster.URL, cluster.Token}, id)

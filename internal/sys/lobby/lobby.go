@@ -15,7 +15,7 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// A party is small if it has at most one in so many of the guests.
+// A party is small if it has at most one in so many of the connections.
 const smallPartyOneIn = 32
 
 // A Lobby is safe for concurrent use.
@@ -25,13 +25,14 @@ type Lobby struct {
 	entries *rate.Limiter
 
 	mu      sync.Mutex
-	parties map[string]*list.List // of *guest, oldest first
-	guests  map[net.Conn]*list.Element
+	parties map[string]*list.List // of *conn, oldest first
+	conns   map[net.Conn]*list.Element
 	entered int64
 }
 
-type guest struct {
-	conn   net.Conn
+// A conn is a connection in a lobby.
+type conn struct {
+	socket net.Conn
 	party  string
 	serial int64
 }
@@ -41,11 +42,11 @@ func New(most, oneFileIn int) *Lobby {
 	files := syscall.Rlimit{Cur: 1024}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // it cannot fail with these arguments
 	limit := int(max(1, min(uint64(most), files.Cur/uint64(oneFileIn))))
-	return &Lobby{limit: limit, entries: rate.NewLimiter(entriesPerSecond, entryBurst), parties: map[string]*list.List{}, guests: map[net.Conn]*list.Element{}}
+	return &Lobby{limit: limit, entries: rate.NewLimiter(entriesPerSecond, entryBurst), parties: map[string]*list.List{}, conns: map[net.Conn]*list.Element{}}
 }
 
-// LeadingTo lets a new lobby take up to three times its limit, as far as the one that its guests move on to has
-// room to spare. The two together then have no more guests than before. It returns l.
+// LeadingTo lets a new lobby take up to three times its limit, as far as the one that its connections move on to has
+// room to spare. The two together then have no more connections than before. It returns l.
 func (l *Lobby) LeadingTo(next *Lobby) *Lobby {
 	l.next = next
 	return l
@@ -57,19 +58,19 @@ func (l *Lobby) borrowable() int {
 	}
 	l.next.mu.Lock()
 	defer l.next.mu.Unlock()
-	return min(2*l.limit, l.next.limit-len(l.next.guests))
+	return min(2*l.limit, l.next.limit-len(l.next.conns))
 }
 
 // EnterStranger is Enter for a connection that is known only by its address. In a flood it holds up the loop that accepts them.
-func (l *Lobby) EnterStranger(conn net.Conn) {
+func (l *Lobby) EnterStranger(socket net.Conn) {
 	time.Sleep(l.entries.Reserve().Delay())
-	l.Enter(conn, PartyOf(conn))
+	l.Enter(socket, PartyOf(socket))
 }
 
 // PartyOf names a stranger by its address. An IPv6 site, which is as easy to get as one IPv4 address, counts as one.
-func PartyOf(conn net.Conn) string {
+func PartyOf(socket net.Conn) string {
 	var from netip.Addr
-	if remote, ok := conn.RemoteAddr().(*net.TCPAddr); ok {
+	if remote, ok := socket.RemoteAddr().(*net.TCPAddr); ok {
 		from = remote.AddrPort().Addr()
 	}
 	return PartyAt(from)
@@ -83,11 +84,11 @@ func PartyAt(from netip.Addr) string {
 }
 
 // Enter counts a connection as its party's newest, also if it has entered before. Closing it must not block.
-func (l *Lobby) Enter(conn net.Conn, party string) {
+func (l *Lobby) Enter(socket net.Conn, party string) {
 	l.mu.Lock()
-	l.removeLocked(conn)
+	l.removeLocked(socket)
 	var ousted net.Conn
-	if len(l.guests) >= l.limit+l.borrowable() {
+	if len(l.conns) >= l.limit+l.borrowable() {
 		ousted = l.nextToGoLocked()
 		l.removeLocked(ousted)
 	}
@@ -95,7 +96,7 @@ func (l *Lobby) Enter(conn net.Conn, party string) {
 		l.parties[party] = list.New()
 	}
 	l.entered++
-	l.guests[conn] = l.parties[party].PushBack(&guest{conn, party, l.entered})
+	l.conns[socket] = l.parties[party].PushBack(&conn{socket, party, l.entered})
 	l.mu.Unlock()
 	if ousted != nil {
 		ousted.Close()
@@ -103,32 +104,32 @@ func (l *Lobby) Enter(conn net.Conn, party string) {
 }
 
 // Leave stops counting a connection, if it is counted.
-func (l *Lobby) Leave(conn net.Conn) {
+func (l *Lobby) Leave(socket net.Conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.removeLocked(conn)
+	l.removeLocked(socket)
 }
 
-func (l *Lobby) removeLocked(conn net.Conn) {
-	if element := l.guests[conn]; element != nil {
-		party := element.Value.(*guest).party
+func (l *Lobby) removeLocked(socket net.Conn) {
+	if element := l.conns[socket]; element != nil {
+		party := element.Value.(*conn).party
 		if l.parties[party].Remove(element); l.parties[party].Len() == 0 {
 			delete(l.parties, party)
 		}
-		delete(l.guests, conn)
+		delete(l.conns, socket)
 	}
 }
 
 // nextToGoLocked counts small parties alike, and so takes the oldest of them all. Otherwise
 // a flood with one connection from each address would cost any user with two the older one at once.
 func (l *Lobby) nextToGoLocked() net.Conn {
-	var chosen *guest
-	most, small := 0, len(l.guests)/smallPartyOneIn
+	var chosen *conn
+	most, small := 0, len(l.conns)/smallPartyOneIn
 	for _, party := range l.parties {
-		oldest, size := party.Front().Value.(*guest), max(small, party.Len())
+		oldest, size := party.Front().Value.(*conn), max(small, party.Len())
 		if size > most || size == most && oldest.serial < chosen.serial {
 			chosen, most = oldest, size
 		}
 	}
-	return chosen.conn
+	return chosen.socket
 }

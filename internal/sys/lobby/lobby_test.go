@@ -6,25 +6,25 @@ import (
 	"testing"
 )
 
-type conn struct {
+type fakeConn struct {
 	net.Conn
 	from   string
 	closed bool
 }
 
-func (c *conn) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(c.from)} }
-func (c *conn) Close() error         { c.closed = true; return nil }
+func (c *fakeConn) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(c.from)} }
+func (c *fakeConn) Close() error         { c.closed = true; return nil }
 
 func TestFloodOustsOnlyItsOwnOldest(t *testing.T) {
 	l := New(10, 1)
-	enter := func(from string) *conn {
-		c := &conn{from: from}
+	enter := func(from string) *fakeConn {
+		c := &fakeConn{from: from}
 		l.EnterStranger(c)
 		return c
 	}
 	slow, admitted := enter("192.0.2.1"), enter("2001:db8::1")
 	l.Leave(admitted)
-	var flood []*conn
+	var flood []*fakeConn
 	for i := range 100 {
 		flood = append(flood, enter(fmt.Sprintf("2001:db8::%d", i)))
 	}
@@ -43,11 +43,11 @@ func TestFloodFromManyAddressesOustsNoBurstAtOnce(t *testing.T) {
 		l, n := New(512, 1), 0
 		flood := func(connections int) {
 			for end := n + connections; n < end; n++ {
-				l.EnterStranger(&conn{from: fmt.Sprintf(format, n/256, n%256)})
+				l.EnterStranger(&fakeConn{from: fmt.Sprintf(format, n/256, n%256)})
 			}
 		}
 		flood(512)
-		var burst [6]conn // as a browser opens
+		var burst [6]fakeConn // as a browser opens
 		for i := range burst {
 			burst[i].from = "192.0.2.1"
 			l.EnterStranger(&burst[i])

@@ -103,7 +103,7 @@ func Add[I, O any](router *Router, rt Route, handler func(context.Context, Calle
 		router.mux.HandleFunc("OPTIONS "+rt.Path, answerPreflight)
 	}
 	if rt.changes() {
-		op.Parameters, handler = []*huma.Param{keyParameter()}, throughDoor(router, rt, handler)
+		op.Parameters, handler = []*huma.Param{keyParameter()}, guardMutation(router, rt, handler)
 	} else if rt.Shows != nil {
 		handler = confirmedRead(router, rt, handler)
 	} else if rt.Access != Anyone {

@@ -5,7 +5,7 @@
 //  1. The Authenticator names its Caller (auth.go), and Authorize checks that caller's role (access.go).
 //  2. It waits among that tenant's calls (admit.go, limiter.go).
 //  3. Its parameters and its body are checked (parameters.go, bodies.go).
-//  4. Its handler runs, inside the mutation guard if it may change something (door.go), and otherwise as a confirmed read (reads.go).
+//  4. Its handler runs, inside the mutation guard if it may change something (mutationguard.go), and otherwise as a confirmed read (reads.go).
 //
 // Whatever goes wrong on the way leaves as a problem document (problem.go).
 package httpapi

@@ -19,15 +19,15 @@ import (
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
 )
 
-// A doorCase is one changing route. Each call is "METHOD PATH BODY", in which ID stands for what the latest call has made, and NAME for a name of the case's own.
-type doorCase struct {
+// A mutationCase is one changing route. Each call is "METHOD PATH BODY", in which ID stands for what the latest call has made, and NAME for a name of the case's own.
+type mutationCase struct {
 	before  []string
 	call    string
 	inverse []string // It undoes the call, or makes a thing anew that the call has deleted.
 	look    string   // a GET, and what its answer must show (or with "!" must not) after the inverse, even if the call is then repeated
 }
 
-func doorCases() map[string]doorCase {
+func mutationCases() map[string]mutationCase {
 	const (
 		crawl      = `POST /v1/crawls {"seeds": ["http://NAME.test/100000/1"], "headers": {"X-Secret": "s"}}`
 		cancel     = "POST /v1/crawls/ID/cancel"
@@ -42,7 +42,7 @@ func doorCases() map[string]doorCase {
 		tenant     = `POST /v1/tenants {"name": "NAME-2"}`
 	)
 	type calls = []string
-	return map[string]doorCase{
+	return map[string]mutationCase{
 		"create-crawl":      {nil, crawl, calls{cancel, "DELETE /v1/crawls/ID"}, `/v1/crawls "crawls":[]`},
 		"update-crawl":      {calls{crawl}, `PATCH /v1/crawls/ID {"weight": 2}`, calls{`PATCH /v1/crawls/ID {"weight": 3}`}, `/v1/crawls/ID "weight":3`},
 		"suspend-crawl":     {calls{crawl}, "POST /v1/crawls/ID/suspend", calls{"POST /v1/crawls/ID/resume"}, `/v1/crawls/ID "running"`},
@@ -79,14 +79,14 @@ func doorCases() map[string]doorCase {
 	}
 }
 
-// A doorUser plays one case, as a tenant of its own or as the operator.
-type doorUser struct {
+// A mutationUser plays one case, as a tenant of its own or as the operator.
+type mutationUser struct {
 	user
 	name, id string
 }
 
-func (c doorCase) begin(operator user, name string) *doorUser {
-	u := &doorUser{user: operator, name: name}
+func (c mutationCase) begin(operator user, name string) *mutationUser {
+	u := &mutationUser{user: operator, name: name}
 	token := u.succeed(`POST /v1/tenants {"name": "NAME"}`).json["token"]
 	if !c.isOperators() {
 		u.user = operator.as(token)
@@ -97,17 +97,17 @@ func (c doorCase) begin(operator user, name string) *doorUser {
 	return u
 }
 
-func (c doorCase) isOperators() bool {
+func (c mutationCase) isOperators() bool {
 	return strings.Contains(c.call, "/v1/tenants") || strings.Contains(c.call, "/v1/hosts")
 }
 
-func (u *doorUser) spell(call string) (line, body string) {
+func (u *mutationUser) spell(call string) (line, body string) {
 	parts := append(strings.SplitN(strings.NewReplacer("ID", u.id, "NAME", u.name).Replace(call), " ", 3), "")
 	return parts[0] + " " + parts[1], parts[2]
 }
 
 // insist repeats a call until it gets anything but a 503.
-func (u *doorUser) insist(line, body, key string) (a answer) {
+func (u *mutationUser) insist(line, body, key string) (a answer) {
 	u.t.Helper()
 	localtest.Eventually(u.t, line+" is answered", func() bool {
 		var err error
@@ -117,9 +117,9 @@ func (u *doorUser) insist(line, body, key string) (a answer) {
 	return a
 }
 
-func (u *doorUser) succeed(call string) answer { return u.succeedWith(call, rand.Text()) }
+func (u *mutationUser) succeed(call string) answer { return u.succeedWith(call, rand.Text()) }
 
-func (u *doorUser) succeedWith(call, key string) answer {
+func (u *mutationUser) succeedWith(call, key string) answer {
 	u.t.Helper()
 	line, body := u.spell(call)
 	a := u.insist(line, body, key)
@@ -138,7 +138,7 @@ func TestEveryChangingRouteTakesAKeyAndHasACase(t *testing.T) {
 	for _, methods := range operator.want(200, "GET /openapi.json", "").json["paths"].(map[string]any) {
 		for method, op := range methods.(map[string]any) {
 			id := op.(map[string]any)["operationId"].(string)
-			_, hasCase := doorCases()[id]
+			_, hasCase := mutationCases()[id]
 			hasCase = hasCase || id == "retry-crawl" // It needs a site that fails, as in retry_test.go, and then is create-crawl.
 			changes, takesKey := method != "get" && !harmless.MatchString(id), strings.Contains(fmt.Sprint(op), "name:Idempotency-Key")
 			if takesKey != changes || hasCase != changes {
@@ -150,7 +150,7 @@ func TestEveryChangingRouteTakesAKeyAndHasACase(t *testing.T) {
 
 func TestNoRepeatUndoesALaterChange(t *testing.T) {
 	_, operator := start(t)
-	for id, c := range doorCases() {
+	for id, c := range mutationCases() {
 		u := c.begin(operator, id)
 		line, body := u.spell(c.call)
 		u.succeedWith(c.call, "key")
@@ -170,7 +170,7 @@ func TestNoRepeatUndoesALaterChange(t *testing.T) {
 
 func TestNoChangeOutlivesItsToken(t *testing.T) {
 	_, operator := start(t)
-	for id, c := range doorCases() {
+	for id, c := range mutationCases() {
 		if c.isOperators() || strings.Count(c.call, " ") == 1 { // Nothing can hold up a call without a body.
 			continue
 		}
@@ -205,8 +205,8 @@ func (u user) during(line, body string, meanwhile func()) (status int) {
 
 func TestNoChangeIsConfirmedUntilTheStoreHasIt(t *testing.T) {
 	cluster, operator := start(t)
-	users := map[string]*doorUser{}
-	for id, c := range doorCases() {
+	users := map[string]*mutationUser{}
+	for id, c := range mutationCases() {
 		if !slices.Contains([]string{"create-seed-list", "add-seeds", "create-import"}, id) { // They cannot even begin without it.
 			users[id] = c.begin(operator, id)
 		}
@@ -218,7 +218,7 @@ func TestNoChangeIsConfirmedUntilTheStoreHasIt(t *testing.T) {
 	var calls sync.WaitGroup
 	for id, u := range users {
 		calls.Go(func() {
-			line, body := u.spell(doorCases()[id].call)
+			line, body := u.spell(mutationCases()[id].call)
 			for try := range 2 { // The second may find its work done.
 				a, err := u.try(line, body, "Idempotency-Key", "key")
 				if err != nil || a.StatusCode != http.StatusServiceUnavailable {
@@ -232,7 +232,7 @@ func TestNoChangeIsConfirmedUntilTheStoreHasIt(t *testing.T) {
 	calls.Wait()
 	blocker := users["create-block"]
 	localtest.Eventually(t, "the block is said to be in force", func() bool {
-		line, body := blocker.spell(doorCases()["create-block"].call)
+		line, body := blocker.spell(mutationCases()["create-block"].call)
 		return blocker.want(503, line, body, "Idempotency-Key", "key").json["type"] == api.ProblemUnconfirmed
 	})
 	if blocks := blocker.want(503, "GET /v1/blocks", "").json["result"].(map[string]any)["blocks"].([]any); len(blocks) != 1 {
@@ -241,7 +241,7 @@ func TestNoChangeIsConfirmedUntilTheStoreHasIt(t *testing.T) {
 	if err := os.Rename(folder+"-away", folder); err != nil {
 		t.Fatal(err)
 	}
-	blocker.succeedWith(doorCases()["create-block"].call, "key")
+	blocker.succeedWith(mutationCases()["create-block"].call, "key")
 }
 
 func TestACuratorNeitherPublishesNorPrunesByWhatAnAdminHasStopped(t *testing.T) {

@@ -1,7 +1,7 @@
 package httpapi
 
-// Every route that may change something is served through this door. The change's own transaction checks its token,
-// its role and its idempotency key. It takes effect at once, but is confirmed only when the store has it.
+// The mutation guard wraps the handler of every route that may change something. It has the change's own transaction check
+// the caller's token, the role and the idempotency key. A change takes effect at once, but the guard reports success only when the store has it.
 
 import (
 	"cmp"
@@ -29,8 +29,8 @@ func keyParameter() *huma.Param {
 		Description: "A repeat with the same key changes nothing, and returns what the first call made, as it is now."}
 }
 
-// throughDoor wraps the handler of a route that changes something.
-func throughDoor[I, O any](router *Router, rt Route, handler func(context.Context, Caller, *I) (*O, error)) func(context.Context, Caller, *I) (*O, error) {
+// guardMutation wraps the handler of a route that changes something.
+func guardMutation[I, O any](router *Router, rt Route, handler func(context.Context, Caller, *I) (*O, error)) func(context.Context, Caller, *I) (*O, error) {
 	return func(ctx context.Context, caller Caller, in *I) (*O, error) {
 		admitted := ctx.Value(admissionKey{}).(admission)
 		call := ledger.Call{Tenant: caller.Tenant, Token: caller.Token, HungUp: func() bool { return admitted.conn.hungUp(admitted.patience(rt)) }}
@@ -41,7 +41,7 @@ func throughDoor[I, O any](router *Router, rt Route, handler func(context.Contex
 		if call.OnlyIfRefused = rt.Key == KeptByHandler; call.OnlyIfRefused {
 			caller.Key = key
 		}
-		if key != "" && rt.hasKeyAtDoor() { // It includes what is asked for, so that a key which is used again by mistake loses no change.
+		if key != "" && rt.guardNotesKey() { // It includes what is asked for, so that a key which is used again by mistake loses no change.
 			asked, err := json.Marshal(in)
 			if err != nil {
 				return nil, err
@@ -77,8 +77,8 @@ func withoutState(err error) error {
 	return errLapsed
 }
 
-// hasKeyAtDoor reports whether the door notes its key, if only when it is refused. A late call that only makes or adds something undoes nothing.
-func (rt Route) hasKeyAtDoor() bool {
+// guardNotesKey reports whether the mutation guard notes its key, if only when it is refused. A late call that only makes or adds something undoes nothing.
+func (rt Route) guardNotesKey() bool {
 	return rt.Key != NotKept && (rt.Key != KeptByHandler || rt.Status != http.StatusCreated && rt.Upload == nil)
 }
 
