@@ -43,8 +43,23 @@ We kept two things of the old way, for the last eight runs only: the feeds of sk
 - A run first took up only what lay in the scope that it had in memory, or what the same seeds had left. A watch with a seed list has neither once its list is edited, and would have lost its whole backlog. For such a watch, the origins at which it has saved a seed now stand for the scope.
 - The model asked twelve more times for a temporary redirect to a download. That would save a large file again each time if its address is signed. A redirect whose target the crawl has saved as a file now counts as done, as it did before.
 
+## What an independent check found
+Each of these was right at 76ead242, where every run searched its earlier runs again, and wrong with the first stored list. None warned.
+
+| what the user does | URLs lost | bug |
+|---|---|---|
+| deletes a run that has saved part of the backlog | 18 of 60 | [1890](bugs/1890-backlog-trusts-a-run-that-left.md) |
+| moves all runs to another collection while one is running | 393 of 400 | 1890 |
+| has a second watch of one section, in the same collection | 16 of 60 | [1891](bugs/1891-narrower-watch-empties-a-backlog.md) |
+| raises `max_depth` after a cut run | 4 of 60 | 1891 |
+| adds a seed in front of one whose site sets a cookie | 13 of 20 got 403 | [1892](bugs/1892-backlog-under-another-seed.md) |
+
+An entry's leaving the list is a claim that the collection has the page. We could keep saved entries with their crawl's id and revive them at a deletion, but the list would then grow with the archive. So a deletion or a move *doubts* the list instead. That changes its mark, which brings in the search that a lost list already had. Only a crawl that has saved a listed URL causes this when it leaves, so tidying up other crawls costs nothing.
+
+A crawl that overflows the list could have been searched in the same way. A watch with a sitemap of 300,000 URLs overflows in every run, though, and would search 128 runs each time. A full list drops the links of sitemaps first instead.
+
 ## Tests that were replaced
-Five tests that were expected to fail are now plain ones: three of 256, and one each of 263 and 268. No other test changed.
+Five tests that were expected to fail are now plain ones: three of 256, and one each of 263 and 268. No other test changed. An independent check compared them with the old ones: each only lost its expected failure. It also found that `awaitEmpty` in `internal/faulttest` read a field that `GET /v1/me` does not have, and made it read `use.bytes`.
 
     FAIRSHARE_TEST_LONG=1 go test ./internal/faulttest -run 'Backlog|Watch|Rarely'
     FAIRSHARE_TEST_LONG=1 FAIRSHARE_TEST_OLD=... go test ./lab/e2e -run WatchOfFormat11

@@ -30,3 +30,5 @@ All are in `internal/faulttest`, and each demanded that a body goes of which no 
 | `TestOutletsAreWatchedThroughCrashes…` | wants every edition in order, and no copy between two others, in place of two front pages |
 
 The tests of `teasers.go` and `pieces.go` went with their code.
+
+An independent check compared each of these with the old test. Each old assertion demanded the loss of a body without a copy, and each new one demands both that every version stays and that some copies go.

@@ -32,3 +32,5 @@ A full store takes no note, so a crawl that is deleted there and comes back is f
 - The model of WASAPI's list in `internal/coordinator/upkeep` wanted no file of a deleted crawl. It now wants those that are kept in the operator's list, and none in a tenant's.
 - `TestADeletedCrawlThatComesBackWithoutItsFilesWarnsAndIsNotReliedOn` wanted the warning at once, and was expected to fail. It now starts a run at once, and wants all its pages.
 - The last step of `TestWASAPIListsARunThatFormat8HasPruned` wanted a name that format 8 has erased. It was expected to fail, and is now a limit.
+
+An independent check agrees with all three. The first two demand more than before, and the step that went asserted nothing unless `FAIRSHARE_KNOWN_BUGS` was set.

@@ -101,3 +101,10 @@ func (c Coverage) Precedes(later *wire.Reach) bool {
 	c.Cut, c.unlisted, c.outside, c.excluded, c.tooDeep = false, false, true, true, true // Its skips leave out those crawls' pages.
 	return c.reach.GetOnlyNew() && c.Covers(0, later, 0)
 }
+
+// IsCutShorterThan reports whether the crawl was cut, and its scope has also left out links that a later crawl would follow.
+func (c Coverage) IsCutShorterThan(later *wire.Reach) bool {
+	isCut := c.Cut
+	c.Cut, c.unlisted = false, false
+	return isCut && !c.Covers(0, later, 0)
+}

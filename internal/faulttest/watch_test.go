@@ -325,9 +325,7 @@ func TestKeepDaysKeepsTheEmbedThatALaterRunFetchedForAnArticle(t *testing.T) {
 func (n *newsroom) awaitEmpty() {
 	n.Helper()
 	n.await("nothing is stored or charged", func() bool {
-		var me api.Tenant
-		n.call("GET /v1/me", "", &me)
-		return n.storedBytes("warc/") == 0 && me.Bytes == 0
+		return n.storedBytes("warc/") == 0 && n.use().Bytes == 0
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/backlogs"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -29,9 +28,20 @@ type backlogRounds struct {
 	full         map[string]bool       // as in backlogs.Round
 	left         int64                 // as in the last backlogs.Pick
 	hosts        []string              // likewise
+	seeds        backlogs.SeedNumbers  // those of the spec, and those that this holder has saved
 }
 
-func (r *backlogRounds) size() int { return digestBytes*len(r.taken) + 64*(len(r.full)+len(r.hosts)) }
+func (r *backlogRounds) size() int {
+	return digestBytes*(len(r.taken)+len(r.seeds)) + 64*(len(r.full)+len(r.hosts))
+}
+
+// noteSeed is how rounds learn of listed seeds, and of the targets of seeds' redirects.
+func (r *backlogRounds) noteSeed(seed crawl.Entry) {
+	if r.seeds == nil {
+		r.seeds = backlogs.SeedNumbers{}
+	}
+	r.seeds.Add(seed.URL, seed.Seed)
+}
 
 // close has later rounds pass over the links at a host or an origin.
 func (r *backlogRounds) close(place string) {
@@ -72,13 +82,17 @@ func (p *Partition) beginRound() *BacklogRound {
 	}
 	if isFirst {
 		r.taken, r.full = map[backlogs.Key]bool{}, map[string]bool{}
+		for _, seed := range crawl.SeedEntries(p.spec.Seeds, 0) {
+			r.noteSeed(seed)
+		}
 	} else {
 		r.perHost = min(max(2*r.perHost, firstPerHost), mostPerHost)
 	}
 	r.due, r.running = false, true
+	watch := backlogs.WatchOf(&p.spec, p.terms.Scope)
+	watch.Numbers = maps.Clone(r.seeds)
 	return &BacklogRound{p: p, Terms: p.terms, Round: backlogs.Round{
-		Watch:      backlogs.Watch{Seeds: archive.ReachOf(&p.spec).Seeds, Scope: p.terms.Scope},
-		OnlyEmbeds: isFirst, PerHost: r.perHost, Taken: r.taken, Full: maps.Clone(r.full),
+		Watch: watch, OnlyEmbeds: isFirst, PerHost: r.perHost, Taken: r.taken, Full: maps.Clone(r.full),
 	}}
 }
 

@@ -6,7 +6,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/backlogs"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/partition/frontier"
@@ -127,7 +126,7 @@ func ReadRemains(ctx context.Context, objects store.Store, spec *crawl.Spec, pos
 	if err != nil {
 		return nil, pack.ErrDamaged
 	}
-	r.Watch = backlogs.Watch{Seeds: archive.ReachOf(spec).Seeds, Scope: terms.Scope}
+	r.Watch = backlogs.WatchOf(spec, terms.Scope)
 	for _, page := range slices.Concat(notes.dropped, latest.GetPages()) {
 		for link := range crawl.Links(page.Links).Each() {
 			if len(r.Aside) < backlogs.MaxURLs {

@@ -9,6 +9,9 @@ import (
 func (p *Partition) save(t *task, result *wire.Result) {
 	failpoint.PoisonHolder(t.item.URL)
 	redirects := t.item.IsSeed() && hasTarget(result)
+	if t.item.IsSeed() && p.spec.OnlyNew != nil {
+		p.backlog.rounds.noteSeed(t.item.Entry)
+	}
 	if t.item.IsSeed() && !redirects {
 		p.history.noteAnswer(seedKey(weburl.Origin(t.item.URL)))
 		p.trySitemap(t.item.Entry)

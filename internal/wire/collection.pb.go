@@ -148,8 +148,8 @@ func (x *CollectionRecord) GetSignedInBacklog() *Backlog {
 // Backlog says where a list of unsaved URLs lies. See package archive/backlogs.
 type Backlog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	List          *Ref                   `protobuf:"bytes,1,opt,name=list,proto3" json:"list,omitempty"`                    // absent while it is empty
-	LostAt        int64                  `protobuf:"varint,2,opt,name=lost_at,json=lostAt,proto3" json:"lost_at,omitempty"` // when the list was last found damaged, and begun again
+	List          *Ref                   `protobuf:"bytes,1,opt,name=list,proto3" json:"list,omitempty"`                             // absent while it is empty
+	DoubtedAt     int64                  `protobuf:"varint,2,opt,name=doubted_at,json=doubtedAt,proto3" json:"doubted_at,omitempty"` // it may lack URLs of the crawls that were made before then: see rules/watchbacklog.go
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -191,9 +191,9 @@ func (x *Backlog) GetList() *Ref {
 	return nil
 }
 
-func (x *Backlog) GetLostAt() int64 {
+func (x *Backlog) GetDoubtedAt() int64 {
 	if x != nil {
-		return x.LostAt
+		return x.DoubtedAt
 	}
 	return 0
 }
@@ -207,12 +207,15 @@ type BacklogEntry struct {
 	Depth         uint32                 `protobuf:"varint,4,opt,name=depth,proto3" json:"depth,omitempty"`
 	Seed          uint32                 `protobuf:"varint,5,opt,name=seed,proto3" json:"seed,omitempty"`
 	Charset       string                 `protobuf:"bytes,6,opt,name=charset,proto3" json:"charset,omitempty"`
-	Page          string                 `protobuf:"bytes,7,opt,name=page,proto3" json:"page,omitempty"`           // the page that led to it, if via is only an embed or a redirect of that page
-	Seeds         uint64                 `protobuf:"fixed64,8,opt,name=seeds,proto3" json:"seeds,omitempty"`       // of the crawl that listed it, as in Reach
-	Since         int64                  `protobuf:"varint,9,opt,name=since,proto3" json:"since,omitempty"`        // when that crawl was made. The ages in only_new count from then
-	Crawls        []string               `protobuf:"bytes,10,rep,name=crawls,proto3" json:"crawls,omitempty"`      // whose pages lack it, if it is an embed
-	Failures      int32                  `protobuf:"varint,11,opt,name=failures,proto3" json:"failures,omitempty"` // the crawls in which it has gone wrong
-	Rest          int32                  `protobuf:"varint,12,opt,name=rest,proto3" json:"rest,omitempty"`         // how many runs pass before its next try
+	Page          string                 `protobuf:"bytes,7,opt,name=page,proto3" json:"page,omitempty"`                         // the page that led to it, if via is only an embed or a redirect of that page
+	Seeds         uint64                 `protobuf:"fixed64,8,opt,name=seeds,proto3" json:"seeds,omitempty"`                     // of the crawl that listed it, as in Reach
+	Since         int64                  `protobuf:"varint,9,opt,name=since,proto3" json:"since,omitempty"`                      // when that crawl was made. The ages in only_new count from then
+	Crawls        []string               `protobuf:"bytes,10,rep,name=crawls,proto3" json:"crawls,omitempty"`                    // whose pages lack it, if it is an embed
+	Failures      int32                  `protobuf:"varint,11,opt,name=failures,proto3" json:"failures,omitempty"`               // the crawls in which it has gone wrong
+	Rest          int32                  `protobuf:"varint,12,opt,name=rest,proto3" json:"rest,omitempty"`                       // how many runs pass before its next try
+	SeedKey       uint64                 `protobuf:"fixed64,13,opt,name=seed_key,json=seedKey,proto3" json:"seed_key,omitempty"` // the backlogs.SeedKey of the seed that led to it; zero if that is not known
+	Waiting       []uint64               `protobuf:"fixed64,14,rep,packed,name=waiting,proto3" json:"waiting,omitempty"`         // the Rules of the watches that have listed the link, and are not done with it
+	SavedAt       int64                  `protobuf:"varint,15,opt,name=saved_at,json=savedAt,proto3" json:"saved_at,omitempty"`  // when a crawl with other rules saved the link; zero if none has
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -327,6 +330,27 @@ func (x *BacklogEntry) GetFailures() int32 {
 func (x *BacklogEntry) GetRest() int32 {
 	if x != nil {
 		return x.Rest
+	}
+	return 0
+}
+
+func (x *BacklogEntry) GetSeedKey() uint64 {
+	if x != nil {
+		return x.SeedKey
+	}
+	return 0
+}
+
+func (x *BacklogEntry) GetWaiting() []uint64 {
+	if x != nil {
+		return x.Waiting
+	}
+	return nil
+}
+
+func (x *BacklogEntry) GetSavedAt() int64 {
+	if x != nil {
+		return x.SavedAt
 	}
 	return 0
 }
@@ -1068,10 +1092,11 @@ const file_collection_proto_rawDesc = "" +
 	"\rreindex_below\x18\b \x01(\tR\freindexBelow\x12/\n" +
 	"\x06before\x18\t \x01(\v2\x17.fairshare.MemberTotalsR\x06before\x12,\n" +
 	"\abacklog\x18\x1e \x01(\v2\x12.fairshare.BacklogR\abacklog\x12>\n" +
-	"\x11signed_in_backlog\x18\x1f \x01(\v2\x12.fairshare.BacklogR\x0fsignedInBacklog\"F\n" +
+	"\x11signed_in_backlog\x18\x1f \x01(\v2\x12.fairshare.BacklogR\x0fsignedInBacklog\"L\n" +
 	"\aBacklog\x12\"\n" +
-	"\x04list\x18\x01 \x01(\v2\x0e.fairshare.RefR\x04list\x12\x17\n" +
-	"\alost_at\x18\x02 \x01(\x03R\x06lostAt\"\x92\x02\n" +
+	"\x04list\x18\x01 \x01(\v2\x0e.fairshare.RefR\x04list\x12\x1d\n" +
+	"\n" +
+	"doubted_at\x18\x02 \x01(\x03R\tdoubtedAt\"\xe2\x02\n" +
 	"\fBacklogEntry\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x10\n" +
 	"\x03via\x18\x02 \x01(\tR\x03via\x12\x12\n" +
@@ -1085,7 +1110,10 @@ const file_collection_proto_rawDesc = "" +
 	"\x06crawls\x18\n" +
 	" \x03(\tR\x06crawls\x12\x1a\n" +
 	"\bfailures\x18\v \x01(\x05R\bfailures\x12\x12\n" +
-	"\x04rest\x18\f \x01(\x05R\x04rest\"\xac\x02\n" +
+	"\x04rest\x18\f \x01(\x05R\x04rest\x12\x19\n" +
+	"\bseed_key\x18\r \x01(\x06R\aseedKey\x12\x18\n" +
+	"\awaiting\x18\x0e \x03(\x06R\awaiting\x12\x19\n" +
+	"\bsaved_at\x18\x0f \x01(\x03R\asavedAt\"\xac\x02\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x12\n" +
 	"\x04urls\x18\x02 \x01(\x03R\x04urls\x12\x14\n" +

@@ -213,6 +213,8 @@ type Head struct {
 	Unconcluded     *Conclusion            `protobuf:"bytes,41,opt,name=unconcluded,proto3" json:"unconcluded,omitempty"`                                 // what the crawl's finish has replaced in the position, for a change that takes it back
 	BacklogMark     string                 `protobuf:"bytes,110,opt,name=backlog_mark,json=backlogMark,proto3" json:"backlog_mark,omitempty"`             // names the backlog that has what the ended crawl left unsaved: see rules/watchbacklog.go
 	// Only format 6 wrote this. Each bootstrap drops it.
+	SavedFromBacklog bool `protobuf:"varint,111,opt,name=saved_from_backlog,json=savedFromBacklog,proto3" json:"saved_from_backlog,omitempty"` // it has saved a URL that this backlog listed
+	// Only format 6 wrote this. Each convening drops it.
 	Witnessed     *Head `protobuf:"bytes,40,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -358,6 +360,13 @@ func (x *Head) GetBacklogMark() string {
 		return x.BacklogMark
 	}
 	return ""
+}
+
+func (x *Head) GetSavedFromBacklog() bool {
+	if x != nil {
+		return x.SavedFromBacklog
+	}
+	return false
 }
 
 func (x *Head) GetWitnessed() *Head {
@@ -4209,7 +4218,7 @@ const file_head_proto_rawDesc = "" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\x03R\x06length\x12\x10\n" +
-	"\x03crc\x18\x04 \x01(\aR\x03crc\"\xcf\x04\n" +
+	"\x03crc\x18\x04 \x01(\aR\x03crc\"\xfd\x04\n" +
 	"\x04Head\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x14\n" +
@@ -4228,7 +4237,8 @@ const file_head_proto_rawDesc = "" +
 	"held_since\x18\x1b \x01(\x03R\theldSince\x12\x1a\n" +
 	"\bcounters\x18* \x01(\x05R\bcounters\x127\n" +
 	"\vunconcluded\x18) \x01(\v2\x15.fairshare.ConclusionR\vunconcluded\x12!\n" +
-	"\fbacklog_mark\x18n \x01(\tR\vbacklogMark\x12-\n" +
+	"\fbacklog_mark\x18n \x01(\tR\vbacklogMark\x12,\n" +
+	"\x12saved_from_backlog\x18o \x01(\bR\x10savedFromBacklog\x12-\n" +
 	"\twitnessed\x18( \x01(\v2\x0f.fairshare.HeadR\twitnessed\"\xae\x01\n" +
 	"\n" +
 	"Conclusion\x126\n" +

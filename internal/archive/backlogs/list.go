@@ -8,8 +8,9 @@
 //     committed log and index, so it needs no holder, and a cancel changes nothing. One transaction replaces the
 //     list and marks the crawl's head. Until then the ledger keeps the log, even if the crawl is deleted.
 //   - A run with only_new reads the list in rounds (pick.go). Reading takes nothing out of it, so a run that dies loses nothing.
-//   - A crawl whose head lacks the list's mark is unlisted: an earlier format wrote it, it was moved into the collection, or the
-//     list was lost. The next run with its seed searches its pages instead, once. See worker/pipeline/unlisted.go.
+//   - A crawl whose head lacks the list's mark is unlisted. An earlier format wrote it, or the list has been lost or doubted since:
+//     a crawl has moved in, or one that saved listed URLs has left. The next run with its seed searches its pages instead, once.
+//     See worker/pipeline/unlisted.go.
 package backlogs
 
 import (
@@ -126,25 +127,4 @@ func keyOf(url string, embed bool) Key {
 		key++
 	}
 	return key
-}
-
-// A Watch decides which entries of a collection's backlog are a crawl's business.
-type Watch struct {
-	Seeds uint64 // as in wire.Reach
-	Scope *crawl.Scope
-}
-
-// Owns reports whether a crawl with the same seeds has listed an entry, or whether the entry or its page lies in the watch's scope.
-// Patterns and max_depth may still leave it out.
-func (w Watch) Owns(e *Entry) bool { return e.Seeds == w.Seeds || liesIn(e, w.Scope.Covers) }
-
-func liesIn(e *Entry, scope func(url string) bool) bool {
-	return scope(pageOf(e)) || !WayOf(e).IsEmbed() && scope(e.Url)
-}
-
-func pageOf(e *Entry) string {
-	if e.Page != "" {
-		return e.Page
-	}
-	return e.Via
 }

@@ -54,7 +54,7 @@ func TestRoundsTakeUpEachDueEntryOnceAndEachHostsLinksInOrder(t *testing.T) {
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		entries := someEntries(t)
-		round := Round{Watch: Watch{1, scope}, PerHost: rapid.IntRange(1, 9).Draw(t, "per host"), Taken: map[Key]bool{}}
+		round := Round{Watch: Watch{Seeds: 1, Scope: scope}, PerHost: rapid.IntRange(1, 9).Draw(t, "per host"), Taken: map[Key]bool{}}
 		kind := func(e *Entry) string { return fmt.Sprint(e.Url[:len("http://h0")], WayOf(e).IsEmbed()) }
 		got, want, left := map[string][]string{}, map[string][]string{}, int64(0)
 		for _, e := range entries {
@@ -80,7 +80,7 @@ func TestRoundsTakeUpEachDueEntryOnceAndEachHostsLinksInOrder(t *testing.T) {
 func TestAFullListDropsTheLastEntriesOfTheLargestOwners(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		entries, most := someEntries(t), rapid.IntRange(3, 200).Draw(t, "most")
-		kept, overflow := trim(slices.Clone(entries), most, MaxBytes)
+		kept, overflow := trim(slices.Clone(entries), most, MaxBytes, func(*Entry) bool { return false })
 		if len(kept) > most || len(kept) < min(len(entries), most-2) || int(overflow.Count) != len(entries)-len(kept) {
 			t.Fatalf("of %d entries %d stay, and %d are counted", len(entries), len(kept), overflow.Count)
 		}
@@ -93,4 +93,16 @@ func TestAFullListDropsTheLastEntriesOfTheLargestOwners(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAFullListDropsASitemapsLinksBeforeWhatHasFailed(t *testing.T) {
+	var entries []*Entry
+	for i := range 10 {
+		entries = append(entries, &Entry{Url: fmt.Sprint("http://a.test/", i), Via: "http://a.test/sitemap.xml", Path: "LL"})
+	}
+	failed := &Entry{Url: "http://a.test/failed", Via: "http://a.test/", Path: "L", Failures: 1}
+	kept, _ := trim(append(slices.Clone(entries), failed), 5, MaxBytes, func(e *Entry) bool { return e.Via == entries[0].Via })
+	if !slices.Equal(kept, append(entries[:4], failed)) {
+		t.Errorf("it keeps %v", kept)
+	}
 }

@@ -1,6 +1,7 @@
 package backlogs
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -19,6 +20,11 @@ const (
 	eagerTries, rareTries = 8, 4
 	// maxLacking bounds the crawls that an embed's entry names. They are the first, and the latest.
 	maxLacking = 8
+	// maxLists bounds the feeds and sitemaps of one crawl whose links are the first to go from a full backlog.
+	maxLists = 10_000
+	// A link that one watch has saved may lead another further. It stays listed for up to maxWaiting such watches,
+	// and for as long as a monthly one needs.
+	maxWaiting, longestWait = 4, 40 * 24 * time.Hour
 )
 
 // Remains are what one ended crawl has done and left undone.
@@ -29,12 +35,20 @@ type Remains struct {
 	Retry   *crawl.Retry // nil unless the crawl is a retry
 	Lead    uint32       // by how much a retry's depths are less than the first crawl's
 	TookUp  bool         // it had only_new and saved a seed, so it has read the backlog
+	HasLeft bool         // a user has deleted or moved it, so the collection lacks what it has saved
 
 	Index   *archive.View
 	Queued  []crawl.Entry // pending in its frontier
 	Aside   []crawl.Entry // links that it kept out of its frontier
 	Unread  int64         // further pending URLs, for which no backlog has room
 	Settled []Key         // entries that it has looked up, and found in the collection
+}
+
+// Merged is a backlog after a crawl.
+type Merged struct {
+	Entries  []*Entry
+	Overflow Overflow
+	HasSaved bool // the crawl has saved a URL that was listed
 }
 
 // An Overflow is the URLs that a backlog had no room for.
@@ -59,18 +73,21 @@ type merger struct {
 	outcomes map[Key]*outcome  // by the key as a link. It has all failures, and the other records that may matter
 	failures []*outcome        // in the order of their records
 	origins  map[string]origin // by the URL that led to an entry
+	seedKeys map[uint32]uint64 // by the seed's number
+	lists    map[string]bool   // the feeds and sitemaps that the crawl has saved
 	err      error
 }
 
 // Merge returns a backlog after a crawl. What the crawl has not touched keeps its place. What it has left pending goes to the
 // end, and behind that goes what has failed. So no group of entries can keep the runs from the others.
-func Merge(ctx context.Context, entries []*Entry, r *Remains) ([]*Entry, Overflow, error) {
-	m := &merger{Remains: r, ctx: ctx, old: map[Key]*Entry{}, outcomes: map[Key]*outcome{}, origins: map[string]origin{}}
+func Merge(ctx context.Context, entries []*Entry, r *Remains) (Merged, error) {
+	m := &merger{Remains: r, ctx: ctx, old: map[Key]*Entry{}, outcomes: map[Key]*outcome{}, origins: map[string]origin{}, seedKeys: map[uint32]uint64{}, lists: map[string]bool{}}
+	m.Numbers = SeedNumbers{}
 	for _, e := range entries {
 		m.old[KeyOf(e)] = e
 	}
 	unlisted := r.Unread + m.readOutcomes()
-	moved, settled := map[Key]bool{}, map[Key]bool{}
+	moved, settled, wanted := map[Key]bool{}, map[Key]bool{}, map[Key]bool{}
 	var end []*Entry
 	moveToEnd := func(e *Entry) {
 		if e != nil && !moved[KeyOf(e)] {
@@ -78,7 +95,9 @@ func Merge(ctx context.Context, entries []*Entry, r *Remains) ([]*Entry, Overflo
 		}
 	}
 	for _, way := range r.Aside {
-		if m.old[keyOf(way.URL, false)] == nil && m.isOpen(way) {
+		if key := keyOf(way.URL, false); m.old[key] != nil {
+			wanted[key] = true
+		} else if m.isOpen(way) {
 			moveToEnd(m.entry(way))
 		}
 	}
@@ -98,16 +117,45 @@ func Merge(ctx context.Context, entries []*Entry, r *Remains) ([]*Entry, Overflo
 			moveToEnd(countTry(proto.CloneOf(m.old[key])))
 		}
 	}
+	var merged Merged
 	var next []*Entry
 	for _, e := range entries {
-		if key := KeyOf(e); !moved[key] && !settled[key] && !m.hasSaved(e) {
+		key, o := KeyOf(e), m.outcomes[keyOf(e.Url, false)]
+		merged.HasSaved = merged.HasSaved || o != nil && !o.failed
+		switch {
+		case moved[key]:
+		case settled[key], m.hasSaved(e):
+			next = append(next, m.doneWith(e))
+		case wanted[key]:
+			next = append(next, m.rested(m.waitingFor(e)))
+		case e.SavedAt == 0 || m.Created.Sub(time.Unix(0, e.SavedAt)) < longestWait:
 			next = append(next, m.rested(e))
 		}
 	}
-	next = append(next, slices.DeleteFunc(end, func(e *Entry) bool { return e.Failures > eagerTries+rareTries })...)
-	next, overflow := trim(next, MaxURLs, MaxBytes)
-	overflow.Count += unlisted
-	return next, overflow, m.err
+	next = slices.DeleteFunc(append(next, end...), func(e *Entry) bool { return e == nil || e.Failures > eagerTries+rareTries })
+	merged.Entries, merged.Overflow = trim(next, MaxURLs, MaxBytes, func(e *Entry) bool { return e.SavedAt != 0 || m.lists[e.Via] })
+	merged.Overflow.Count += unlisted
+	return merged, m.err
+}
+
+// doneWith returns what stays of an entry that the crawl has saved, or has found in the collection. It is nil unless another watch waits for it.
+func (m *merger) doneWith(e *Entry) *Entry {
+	others := slices.DeleteFunc(slices.Clone(e.Waiting), func(rules uint64) bool { return rules == m.Rules })
+	if len(others) == 0 {
+		return nil
+	}
+	e = proto.CloneOf(e)
+	e.Waiting, e.SavedAt, e.Failures, e.Rest = others, cmp.Or(e.SavedAt, m.Created.UnixNano()), 0, 0
+	return e
+}
+
+// waitingFor returns an entry that names the crawl's watch, if it is a link.
+func (m *merger) waitingFor(e *Entry) *Entry {
+	if m.Rules != 0 && !WayOf(e).IsEmbed() && !slices.Contains(e.Waiting, m.Rules) {
+		e = proto.CloneOf(e)
+		e.Waiting = append(e.Waiting[max(0, len(e.Waiting)+1-maxWaiting):], m.Rules)
+	}
+	return e
 }
 
 // readOutcomes returns how many failures it had no room for.
@@ -124,6 +172,14 @@ func (m *merger) readOutcomes() (unlisted int64) {
 		e := index.Decode(row.Value)
 		if e.IsRobots() || e.Name() != e.URL {
 			continue
+		}
+		if m.Retry == nil && (crawl.Entry{Path: e.Hops}).IsSeed() {
+			if m.Numbers.Add(e.URL, uint32(e.Seed)); e.Hops == "" && len(m.seedKeys) < maxSeedNumbers {
+				m.seedKeys[uint32(e.Seed)] = SeedKey(e.URL)
+			}
+		}
+		if e.Kind == index.KindList && len(m.lists) < maxLists {
+			m.lists[strings.Clone(e.URL)] = true
 		}
 		if e.Worth() == index.Whole && !e.IsHTML() && !strings.HasSuffix(e.Hops, string(crawl.HopLink)) && len(ledToFile) < 4*MaxURLs {
 			ledToFile[keyOf(e.Via, false)] = true
@@ -164,7 +220,7 @@ func (o *outcome) answers(way crawl.Entry) bool { return way.IsEmbed() || !o.htm
 // is deleted or moved. The other is of a page under other seeds, since that crawl may have followed none of its links.
 func (m *merger) hasSaved(e *Entry) bool {
 	o := m.outcomes[keyOf(e.Url, false)]
-	return o != nil && !o.failed && o.answers(WayOf(e)) && (m.TookUp || !WayOf(e).IsEmbed() && (!o.html || e.Seeds == m.Seeds))
+	return o != nil && !o.failed && !m.HasLeft && o.answers(WayOf(e)) && (m.TookUp || !WayOf(e).IsEmbed() && (!o.html || e.Seeds == m.Seeds))
 }
 
 // rested counts the crawl among the runs that an entry sits out.
@@ -220,26 +276,26 @@ func (m *merger) entry(way crawl.Entry) *Entry {
 	}
 	e := &Entry{Url: way.URL, Via: way.Via, Path: way.Path, Depth: way.Depth, Charset: way.Details.Get(crawl.Charset), Seeds: m.Seeds, Since: m.Created.UnixNano()}
 	if m.Retry == nil {
-		e.Seed = way.Seed
+		e.Seed, e.SeedKey = way.Seed, m.seedKeys[way.Seed]
 	}
 	from := m.originOf(way)
 	if e.Crawls = from.crawls; from.page != e.Via {
 		e.Page = from.page
 	}
 	if old == nil {
-		return e
+		return m.waitingFor(e)
 	}
 	crawls := slices.Compact(slices.Sorted(slices.Values(slices.Concat(old.Crawls, e.Crawls))))
 	if old.Depth <= e.Depth {
 		if e = proto.CloneOf(old); m.TookUp {
-			e.Seeds, e.Seed = m.Seeds, way.Seed
+			e.Seeds, e.Seed, e.SeedKey = m.Seeds, way.Seed, cmp.Or(old.SeedKey, m.seedKeys[way.Seed])
 		}
 	}
 	if len(crawls) > maxLacking {
 		crawls = slices.Delete(crawls, 1, 1+len(crawls)-maxLacking)
 	}
-	e.Failures, e.Rest, e.Crawls = old.Failures, old.Rest, crawls
-	return e
+	e.Failures, e.Rest, e.Crawls, e.Waiting, e.SavedAt = old.Failures, old.Rest, crawls, old.Waiting, 0
+	return m.waitingFor(e)
 }
 
 // An origin is the page from which a way comes, through any redirects and embeds. For an embed, it also names the crawls that have the page.
@@ -293,32 +349,4 @@ func (m *merger) stepsBack(way crawl.Entry) iter.Seq[crawl.Entry] {
 			url = strings.Clone(e.Via)
 		}
 	}
-}
-
-// trim drops the last entries of whichever seeds have the most. So one large crawl cannot push out the backlogs of its collection's watches.
-func trim(entries []*Entry, maxURLs, maxBytes int) ([]*Entry, Overflow) {
-	var overflow Overflow
-	places, counts, bytes := make([]int, len(entries)), map[uint64]int{}, 0
-	var urlsAt, bytesAt []int // by the place among the entries of the same seeds
-	for i, e := range entries {
-		places[i] = counts[e.Seeds]
-		if counts[e.Seeds]++; places[i] == len(urlsAt) {
-			urlsAt, bytesAt = append(urlsAt, 0), append(bytesAt, 0)
-		}
-		urlsAt[places[i]]++
-		bytesAt[places[i]] += proto.Size(e)
-	}
-	kept, urls := 0, 0
-	for ; kept < len(urlsAt) && urls+urlsAt[kept] <= maxURLs && bytes+bytesAt[kept] <= maxBytes; kept++ {
-		urls, bytes = urls+urlsAt[kept], bytes+bytesAt[kept]
-	}
-	rest := entries[:0]
-	for i, e := range entries {
-		if places[i] < kept {
-			rest = append(rest, e)
-		} else if overflow.Count++; overflow.Count == 1 {
-			overflow.Example = e.Url
-		}
-	}
-	return rest, overflow
 }

@@ -30,7 +30,9 @@ type Pick struct {
 }
 
 func (r Round) isDue(e *Entry) bool {
-	if r.Owns(e) {
+	if r.IsDoneWith(e) {
+		return false
+	} else if r.Owns(e) {
 		return e.Rest == 0
 	}
 	return r.Reaches != nil && liesIn(e, r.Reaches)

@@ -267,10 +267,10 @@ func (k *Known) Original(ctx context.Context, name string, status int, size int6
 }
 
 // EarlierRuns returns a seed's last captures by crawls of the running one's kind, the latest first.
-// A pruned one counts only if it is the latest, since the few that stay would keep their places for ever.
-func (k *Known) EarlierRuns(ctx context.Context, seed string, most int) (runs []Capture, err error) {
+// Unless allPruned is set, a pruned one counts only if it is the latest, since the few that stay would keep their places for ever.
+func (k *Known) EarlierRuns(ctx context.Context, seed string, most int, allPruned bool) (runs []Capture, err error) {
 	err = k.back(ctx, seed, time.Time{}, func(c *Capture) bool {
-		if (crawl.Entry{Path: c.Hops}).IsSeed() && c.Status < http.StatusBadRequest && (!c.Deleted || len(runs) == 0) && c.Secret == k.spec.IsSignedIn() {
+		if (crawl.Entry{Path: c.Hops}).IsSeed() && c.Status < http.StatusBadRequest && (!c.Deleted || allPruned || len(runs) == 0) && c.Secret == k.spec.IsSignedIn() {
 			runs = append(runs, *c)
 		}
 		return len(runs) < most

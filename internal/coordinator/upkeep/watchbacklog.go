@@ -113,7 +113,7 @@ func (k *backlogKeeper) takeTurn(ctx context.Context, lane backlogLane, all []ru
 // update adds at least the first crawl that a backlog lacks, and more until some time. It has failed so often before.
 func (k *backlogKeeper) update(ctx context.Context, due rules.DueBacklog, end time.Time, failures int) error {
 	due.Crawls = due.Crawls[:min(len(due.Crawls), rules.HeadsPerTxn)]
-	change := &rules.BacklogChange{DueBacklog: due, After: due.Backlog, Overflows: map[string]*wire.Warning{}}
+	change := &rules.BacklogChange{DueBacklog: due, After: due.Backlog, Overflows: map[string]*wire.Warning{}, HaveSaved: map[string]bool{}}
 	name, done := k.indexer.tables.begin(due.Collection.Id)
 	defer done()
 	if err := k.merge(ctx, change, rules.BacklogObject(name), end, failures >= damageTries); err != nil {
@@ -123,7 +123,7 @@ func (k *backlogKeeper) update(ctx context.Context, due rules.DueBacklog, end ti
 			return err
 		}
 		k.cfg.Log.Warn("a collection's backlog goes without what some crawls have left unsaved, and the next runs will search their pages", "first", due.Crawls[0].ID, "error", err)
-		change.After, change.Overflows, change.Unlisted = due.Backlog, nil, true
+		change.After, change.Overflows, change.HaveSaved, change.Unlisted = due.Backlog, nil, nil, true
 	}
 	// It goes on until it knows the outcome, since a list that may yet land must not be deleted.
 	isKnown := func(err error) bool { return !errors.Is(err, ledger.ErrUnavailable) }
@@ -141,7 +141,7 @@ func (k *backlogKeeper) merge(ctx context.Context, change *rules.BacklogChange, 
 	before, err := backlogs.Read(reading, k.cfg.Store, change.Backlog.GetList())
 	if believesDamage && partition.Damaged(err) && k.cfg.CheckStore(ctx) == nil {
 		k.cfg.Log.Warn("a collection's backlog is lost, and its watches will search their earlier runs instead", "tenant", change.Collection.Tenant, "collection", change.Collection.Name, "error", err)
-		change.After = &wire.Backlog{LostAt: time.Now().UnixNano()}
+		change.After = &wire.Backlog{DoubtedAt: time.Now().UnixNano()}
 	} else if err != nil {
 		return err
 	}
@@ -150,21 +150,22 @@ func (k *backlogKeeper) merge(ctx context.Context, change *rules.BacklogChange, 
 		if i > 0 && (isLarge(c) || time.Now().After(end)) {
 			break
 		}
-		next, overflow, err := k.add(ctx, entries, c)
+		merged, err := k.add(ctx, entries, c)
 		if err != nil && i == 0 {
 			change.Crawls = all[:1]
 			return err
 		} else if err != nil { // Its failures count once it is the first.
 			break
 		}
-		if entries, change.Crawls = next, all[:i+1]; overflow.Count > 0 {
+		entries, change.Crawls, change.HaveSaved[c.ID] = merged.Entries, all[:i+1], merged.HasSaved
+		if overflow := merged.Overflow; overflow.Count > 0 {
 			change.Overflows[c.ID] = &wire.Warning{Code: string(crawl.WarnBacklogFull), Count: overflow.Count, Example: overflow.Example[:min(len(overflow.Example), 200)]}
 		}
 	}
 	if after := backlogs.ListOf(entries); !bytes.Equal(before, after) {
 		writing, cancel := context.WithTimeout(ctx, time.Minute)
 		defer cancel()
-		change.After = &wire.Backlog{LostAt: change.After.GetLostAt()}
+		change.After = &wire.Backlog{DoubtedAt: change.After.GetDoubtedAt()}
 		change.After.List, err = after.Write(writing, k.cfg.Store, object)
 		return err
 	}
@@ -172,22 +173,23 @@ func (k *backlogKeeper) merge(ctx context.Context, change *rules.BacklogChange, 
 }
 
 // add returns a backlog's entries after one more crawl.
-func (k *backlogKeeper) add(ctx context.Context, entries []*backlogs.Entry, c ledger.Crawl) ([]*backlogs.Entry, backlogs.Overflow, error) {
+func (k *backlogKeeper) add(ctx context.Context, entries []*backlogs.Entry, c ledger.Crawl) (backlogs.Merged, error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout+time.Duration(c.Head.Position.Saved)*time.Millisecond)
 	defer cancel()
 	remains, err := partition.ReadRemains(ctx, k.cfg.Store, &c.Spec, c.Head.Position)
 	if err != nil {
-		return nil, backlogs.Overflow{}, err
+		return backlogs.Merged{}, err
 	}
 	remains.Crawl, remains.Created = c.ID, time.Unix(0, c.Record.Created)
+	remains.HasLeft = c.Kept != nil && !c.Kept.Pruned || c.Label != nil && c.Label.Collection != c.Record.Collection
 	if c.Spec.IsRetry() { // What it leaves is the business of whoever has the first crawl's seeds, which may lie in a list.
 		if first, err := k.indexer.catalog.Needed(ctx, "", c.Spec.Retry.Of[0]); err == nil {
 			own, theirs := archive.ReachOf(&c.Spec), archive.ReachOf(&first.Spec)
-			remains.Seeds, remains.Lead = theirs.Seeds, uint32(max(0, theirs.MaxDepth-own.MaxDepth))
+			remains.Watch, remains.Lead = backlogs.WatchOf(&first.Spec, remains.Scope), uint32(max(0, theirs.MaxDepth-own.MaxDepth))
 		}
 	}
 	if remains.Index, err = k.indexer.index.Latest(ctx, k.indexer.catalog.ArchiveOf(c.ID)); err != nil {
-		return nil, backlogs.Overflow{}, err
+		return backlogs.Merged{}, err
 	}
 	return backlogs.Merge(ctx, entries, remains)
 }

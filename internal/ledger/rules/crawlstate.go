@@ -371,7 +371,8 @@ func copyHead(h *wire.Head) *wire.Head {
 	head := &wire.Head{
 		Partition: h.Partition, Holder: h.Holder, Token: h.Token, Position: h.Position,
 		SealedBytes: h.SealedBytes, SealedSpans: h.SealedSpans, SettledSequence: h.SettledSequence, Losses: h.Losses, Gaps: h.Gaps, Slow: h.Slow,
-		Standby: h.Standby, Copies: h.Copies, HeldSince: h.HeldSince, Unconcluded: h.Unconcluded, Counters: h.Counters, BacklogMark: h.BacklogMark,
+		Standby: h.Standby, Copies: h.Copies, HeldSince: h.HeldSince, Unconcluded: h.Unconcluded, Counters: h.Counters,
+		BacklogMark: h.BacklogMark, SavedFromBacklog: h.SavedFromBacklog,
 	}
 	head.ProtoReflect().SetUnknown(h.ProtoReflect().GetUnknown()) // in case a newer release has not raised wire.Format
 	return head

@@ -219,6 +219,9 @@ func (s *Catalog) deleteCrawl(t *Tx, doomed Crawl, asked int64, pruned bool) err
 
 // leaveCollection puts in doubt a deleted crawl's sources, and the references to it if it may be needed.
 func (s *Catalog) leaveCollection(t *Tx, c Crawl, kept *wire.KeptCrawl, needed bool) {
+	if mayHaveSavedFromBacklog(c) {
+		s.collections.doubtBacklog(t, kept.Collection, kept.Secret)
+	}
 	if s.collections.doubtExternalSourcesOf(t, c); needed {
 		s.collections.editExternalSource(t, c.ID, kept.Tenant, func(g *wire.ExternalSource) {
 			if s.collections.noteLeft(t, g, kept.Collection); mayBeReferenced(c) {

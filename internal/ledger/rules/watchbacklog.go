@@ -26,9 +26,17 @@ func backlogOf(c *wire.CollectionRecord, signedIn bool) *wire.Backlog {
 	return c.GetBacklog()
 }
 
-// markOf returns what the heads of the crawls in a backlog say. It changes when the list is lost.
+func setBacklog(c *wire.CollectionRecord, signedIn bool, b *wire.Backlog) {
+	if signedIn {
+		c.SignedInBacklog = b
+	} else {
+		c.Backlog = b
+	}
+}
+
+// markOf returns what the heads of the crawls in a backlog say. It changes when the list is lost or doubted.
 func markOf(c *wire.CollectionRecord, b *wire.Backlog) string {
-	return fmt.Sprintf("%s/%d", c.Id, b.GetLostAt())
+	return fmt.Sprintf("%s/%d", c.Id, b.GetDoubtedAt())
 }
 
 func backlogBytes(c *wire.CollectionRecord) int64 {
@@ -104,7 +112,7 @@ func (s *Collections) DueBacklogs() (due []DueBacklog) {
 			record := s.byID[of.collection]
 			places[of], due = len(due), append(due, DueBacklog{Collection: record, SignedIn: of.signedIn, Backlog: backlogOf(record, of.signedIn)})
 		}
-		found := Crawl{ID: c.id, Record: c.record, Spec: c.spec, Head: c.head, Files: s.storage.files[c.id]}
+		found := Crawl{ID: c.id, Record: c.record, Spec: c.spec, Head: c.head, Files: s.storage.files[c.id], Kept: s.catalog.kept[c.id], Label: s.labels[c.id]}
 		found.Spec.Seeds = c.seeds
 		due[places[of]].Crawls = append(due[places[of]].Crawls, found)
 	}
@@ -136,6 +144,7 @@ type BacklogChange struct {
 	After     *wire.Backlog
 	Unlisted  bool                     // it does not have them after all
 	Overflows map[string]*wire.Warning // by crawl
+	HaveSaved map[string]bool          // the crawls that have saved a listed URL
 }
 
 // ChangeBacklog does nothing if the backlog is no longer the one from before, as when an earlier try has landed.
@@ -145,11 +154,7 @@ func (s *Collections) ChangeBacklog(t *Tx, c BacklogChange) {
 		return
 	}
 	if record := proto.CloneOf(s.byID[c.Collection.Id]); !proto.Equal(c.After, c.Backlog) {
-		if c.SignedIn {
-			record.SignedInBacklog = c.After
-		} else {
-			record.Backlog = c.After
-		}
+		setBacklog(record, c.SignedIn, c.After)
 		s.putCollection(t, record)
 	}
 	for _, ended := range c.Crawls {
@@ -158,8 +163,9 @@ func (s *Collections) ChangeBacklog(t *Tx, c BacklogChange) {
 			continue
 		}
 		head := copyHead(now.head)
-		// A run that began before the list was lost has trusted it, and has not searched the runs before it.
-		if head.BacklogMark = markOf(c.Collection, c.After); c.Unlisted || now.record.Created < c.After.GetLostAt() {
+		head.SavedFromBacklog = c.HaveSaved[ended.ID]
+		// A run that began before the list was doubted has trusted it, and has not searched the runs before it.
+		if head.BacklogMark = markOf(c.Collection, c.After); c.Unlisted || now.record.Created < c.After.GetDoubtedAt() {
 			head.BacklogMark = noBacklog
 		}
 		if w := c.Overflows[ended.ID]; w != nil {
@@ -167,4 +173,33 @@ func (s *Collections) ChangeBacklog(t *Tx, c BacklogChange) {
 		}
 		t.put(keyHead+ended.ID, head)
 	}
+}
+
+// doubtBacklog says that a collection's backlog may lack URLs that the collection lacks. The list stays, but no crawl has its
+// new mark, so each watch's next run searches its earlier runs once. A transaction may call it once for each collection.
+func (s *Collections) doubtBacklog(t *Tx, collection string, signedIn bool) {
+	if s.byID[collection] == nil || !s.stillHas(t, s.byID[collection]) {
+		return
+	}
+	record := proto.CloneOf(s.byID[collection])
+	before := backlogOf(record, signedIn)
+	setBacklog(record, signedIn, &wire.Backlog{List: before.GetList(), DoubtedAt: max(t.env.Now.UnixNano(), before.GetDoubtedAt()+1)})
+	s.putCollection(t, record)
+}
+
+// mayHaveSavedFromBacklog reports whether URLs may have left a backlog for a crawl's sake. The collection lacks them again if that crawl leaves.
+func mayHaveSavedFromBacklog(c Crawl) bool {
+	return !c.Spec.IsImport() && (c.Head.GetSavedFromBacklog() || c.Head.GetBacklogMark() == "")
+}
+
+// moveBetweenBacklogs is for a crawl that moves to another collection with its retries. The backlog
+// there has nothing of what it has left unsaved, or of what it has left in the backlog of its old collection.
+func (s *Collections) moveBetweenBacklogs(t *Tx, c Crawl, retries []Crawl, to string) {
+	if c.Spec.IsImport() || to == c.Record.Collection {
+		return
+	}
+	if mayHaveSavedFromBacklog(c) || len(retries)+len(s.catalog.Retries(c.ID)) > 0 {
+		s.doubtBacklog(t, c.Record.Collection, c.IsSignedIn())
+	}
+	s.doubtBacklog(t, to, c.IsSignedIn())
 }

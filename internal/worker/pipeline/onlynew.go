@@ -245,7 +245,7 @@ func (s *sifter) addLeftover(page crawl.Entry, found *wire.Result) {
 // takeUpLeftovers adds what the recent crawls with this seed have left undone, and no backlog lists: pages whose scripts are yet to
 // be run, and the feeds of skipped pages. No link may lead there any more, or only through a page that is dropped.
 func (s *sifter) takeUpLeftovers(seed crawl.Entry, links crawl.Links) {
-	runs := s.earlierRuns(seed, recentRuns)
+	runs := s.earlierRuns(seed, recentRuns, false)
 	left, ends := make([][]index.Entry, len(runs)), make([]*earlierRun, len(runs))
 	s.inParallel(len(runs), func(i int) {
 		s.persist(func(ctx context.Context) (err error) {
@@ -272,9 +272,9 @@ func (s *sifter) takeUpLeftovers(seed crawl.Entry, links crawl.Links) {
 	s.searchUnlisted(seed, runs)
 }
 
-func (s *sifter) earlierRuns(seed crawl.Entry, most int) (runs []collection.Capture) {
+func (s *sifter) earlierRuns(seed crawl.Entry, most int, allPruned bool) (runs []collection.Capture) {
 	s.persist(func(ctx context.Context) (err error) {
-		runs, err = s.has.EarlierRuns(ctx, seed.URL, most)
+		runs, err = s.has.EarlierRuns(ctx, seed.URL, most, allPruned)
 		return err
 	})
 	return runs

@@ -94,7 +94,7 @@ func (p *Pipeline) TakeUp(round *partition.BacklogRound) {
 			for n < len(rest) && areSiblings(rest[0], rest[n]) {
 				n++
 			}
-			settled, rest = append(settled, s.takeUp(rest[:n], round.Seeds)...), rest[n:]
+			settled, rest = append(settled, s.takeUp(rest[:n], round.SeedOf(rest[0]))...), rest[n:]
 		}
 		if p.ctx.Err() == nil {
 			round.End(pick, s.result, settled)
@@ -123,17 +123,15 @@ func (s *sifter) pick(round *partition.BacklogRound) (pick backlogs.Pick) {
 
 // areSiblings reports whether two entries have the same way, so that they can be looked up together.
 func areSiblings(a, b *backlogs.Entry) bool {
-	return a.Via == b.Via && a.Path == b.Path && a.Depth == b.Depth && a.Seeds == b.Seeds && a.Seed == b.Seed &&
+	return a.Via == b.Via && a.Path == b.Path && a.Depth == b.Depth && a.Seeds == b.Seeds && a.Seed == b.Seed && a.SeedKey == b.SeedKey &&
 		a.Charset == b.Charset && a.Since == b.Since && slices.Equal(a.Crawls, b.Crawls)
 }
 
 // takeUp adds siblings to the result as links of their page. It returns the keys of those that the collection has.
-func (s *sifter) takeUp(siblings []*backlogs.Entry, ownSeeds uint64) (settled []backlogs.Key) {
+func (s *sifter) takeUp(siblings []*backlogs.Entry, seed uint32) (settled []backlogs.Key) {
 	first := siblings[0]
 	page, _ := backlogs.LastStep(backlogs.WayOf(first))
-	if first.Seeds != ownSeeds {
-		page.Seed = 0 // The number is another crawl's.
-	}
+	page.Seed = seed
 	var links crawl.LinksBuilder
 	s.match(func(m crawl.Matcher, proceed func() bool) {
 		for i := 0; i < len(siblings) && proceed(); i++ {

@@ -1,7 +1,7 @@
 package pipeline
 
-// A crawl is unlisted if the backlog lacks what it has left unsaved: an earlier format wrote it, it was moved into the collection,
-// or the backlog was lost. The next run with its seed finds those URLs in the crawl's index and pages. They enter
+// A crawl is unlisted if the backlog lacks what it has left unsaved: an earlier format wrote it, it followed fewer links than
+// the run that asks, or the backlog has been lost or doubted since. The next run with its seed finds those URLs in the crawl's index and pages. They enter
 // the run in one step with that seed, and whatever the run does not save of them goes into the backlog. So the search is made once.
 
 import (
@@ -41,8 +41,8 @@ func (s *sifter) searchUnlisted(seed crawl.Entry, recent []collection.Capture) {
 		return
 	}
 	unlisted, done := s.unlistedAmong(recent)
-	if !done && len(recent) == recentRuns {
-		unlisted, _ = s.unlistedAmong(s.earlierRuns(seed, maxUnlistedRuns))
+	if !done {
+		unlisted, _ = s.unlistedAmong(s.earlierRuns(seed, maxUnlistedRuns, true))
 	}
 	if len(unlisted) == 0 {
 		return
@@ -99,6 +99,8 @@ func (s *sifter) unlistedAmong(latestFirst []collection.Capture) (unlisted []unl
 			unlisted = append(unlisted, run)
 		case run.Coverage().Precedes(s.has.Reach()):
 			return unlisted, true
+		case run.Coverage().IsCutShorterThan(s.has.Reach()): // The backlog has only the links that this run would have followed.
+			unlisted = append(unlisted, run)
 		}
 	}
 	return unlisted, false
@@ -107,12 +109,12 @@ func (s *sifter) unlistedAmong(latestFirst []collection.Capture) (unlisted []unl
 // listedDepths lets a search pass over what the backlog has, so that one which an earlier run could not finish gets further.
 func (s *sifter) listedDepths() map[backlogs.Key]uint32 {
 	list, _ := s.readBacklog(s.locateBacklog())
-	depths, watch := map[backlogs.Key]uint32{}, backlogs.Watch{Seeds: s.has.Reach().Seeds, Scope: s.terms.Scope}
+	depths, watch := map[backlogs.Key]uint32{}, backlogs.WatchOf(&s.terms.Spec, s.terms.Scope)
 	s.match(func(_ crawl.Matcher, proceed func() bool) {
 		for e := range list.All() {
 			if !proceed() {
 				return
-			} else if watch.Owns(e) {
+			} else if watch.Owns(e) && !watch.IsDoneWith(e) {
 				depths[backlogs.KeyOf(e)] = e.Depth
 			}
 		}
