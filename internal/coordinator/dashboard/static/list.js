@@ -4,6 +4,7 @@
 import { lookups, may, poll } from "./api.js";
 import { h, render } from "./dom.js";
 import * as format from "./format.js";
+import { heldCrawls } from "./held.js";
 import { crawlLink, empty, failure, heading, outcome, outOf, progressBar, table, titleOf } from "./widgets.js";
 
 const [pageSize, latestShown] = [50, 10];
@@ -20,6 +21,7 @@ export function listPage(main, { me, query, signal }) {
     onchange: () => { location.hash = link({ name: name.value.trim() }); },
   });
   const account = !me.operator && h("p", { "aria-label": "Your limits" });
+  const held = h("section", { class: "stack", "aria-label": "Deleted crawls that are still stored" });
   render(main,
     heading("Crawls", name, may(me, "curator") && h("a", { class: "button primary", href: "#/new" }, "New crawl")),
     account,
@@ -29,9 +31,16 @@ export function listPage(main, { me, query, signal }) {
       filter.schedule && h("a", { class: "chosen", href: link({ schedule: null }) }, "runs of one schedule ✕"),
       filter.collection && h("a", { class: "chosen", href: link({ collection: null }) }, `in ${filter.collection} ✕`),
       me.operator && filter.tenant && h("a", { class: "chosen", href: link({ tenant: null }), "aria-label": `Stop showing only ${filter.tenant}` }, `${filter.tenant} ✕`)),
-    results);
+    results,
+    account && held);
 
-  if (account) poll({ url: () => "/v1/me", everyMs: 5000, signal, fail: () => render(account), show: (now) => render(account, limitsInUse(now)) });
+  const refreshAccount = account && poll({
+    url: () => "/v1/me", everyMs: 5000, signal, fail: () => render(account),
+    show: (now) => {
+      render(account, limitsInUse(now));
+      render(held, heldCrawls(now.use.held, me, () => refreshAccount()));
+    },
+  });
   const bySeed = seedSearch(filter, `/v1/crawls?${search({ name: null, limit: 1000, brief: true })}`, () => refresh(), signal);
   const refresh = poll({
     url: () => `/v1/crawls?${search({ limit: pageSize, brief: true })}`,
@@ -73,6 +82,7 @@ export function latestCrawls(title, filter, me, signal) {
 const limitsInUse = ({ use, limits }) => [
   "Running: ", outOf(use.running, limits.max_running), " · Queued: ", outOf(use.queued, limits.max_queued),
   " · Stored: ", outOf(use.bytes, limits.max_bytes, format.bytes),
+  use.held?.length > 0 && ", including the deleted crawls below",
   limits.total_weight && ` · Total weight: ${format.count(limits.total_weight)}`,
 ];
 
