@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -23,6 +24,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/backup"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -65,7 +67,11 @@ func (o *outage) start() {
 	})
 	o.tasks.Go(func() { _ = l.Run(o.ctx, data) })
 	time.Sleep(2 * time.Second)
-	o.ledger, o.api = l, New(Config{Exports: export.New(o.objects),
+	noNetwork, err := fetch.NewDialer(fetch.Config{Dial: func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }})
+	if err != nil {
+		o.Fatal(err)
+	}
+	o.ledger, o.api = l, New(Config{Exports: export.New(o.objects), Dialer: noNetwork,
 		Ledger: l, CheckContact: l.CheckContact, Catalog: catalog.Catalog{Ledger: l, Cache: cache, Store: o.objects}, Store: o.objects,
 		Observer: monitor.NewObserver(l, func() bool { return false }), Secret: "secret", Log: log,
 	}).Handler(prometheus.NewRegistry())
