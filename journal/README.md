@@ -204,6 +204,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 185 | [An alias needs two answers](185-an-alias-needs-two-answers.md) |
 | 186 | [Trust no proxy or connection unasked](186-trust-no-proxy-or-connection.md) |
 | 187 | [Imports read what libraries hold](187-imports-read-what-libraries-hold.md) |
+| 190 | [The API is divided by subject](190-the-api-is-divided-by-subject.md) |
 
 ## Bugs
 Each bug that was known at format 8 or found since has a file in [bugs](bugs). An earlier one stands at the end of the decision that it changed. "Open" there means open at the time; the [known issues](../docs/known-issues.md) are those of today.
