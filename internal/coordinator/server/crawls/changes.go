@@ -108,7 +108,7 @@ func (s *Service) canCommit(id string) bool {
 // A write changes one crawl in the ledger, unless a change with the same idempotency key has been made.
 type write = func(ctx context.Context, id, key string) (ledger.Crawl, error)
 
-// unended is like owned, but fails for a crawl that has ended. The ledger cannot be left to refuse
+// unended is like Owned.Crawl, but fails for a crawl that has ended. The ledger cannot be left to refuse
 // an ended one, since it may no longer have it.
 func (s *Service) unended(ctx context.Context, caller httpapi.Caller, id string) (ledger.Crawl, error) {
 	c, err := s.cfg.Owned.Crawl(ctx, caller, id)

@@ -26,6 +26,7 @@ func (s *Service) ListCrawls(ctx context.Context, caller httpapi.Caller, query a
 	return s.Search(ctx, caller, query, catalog.Filter{})
 }
 
+// Search returns a page of the caller's crawls that match both a user's query and a filter.
 func (s *Service) Search(ctx context.Context, caller httpapi.Caller, query api.CrawlQuery, filter catalog.Filter) (api.CrawlPage, error) {
 	if query.Cursor != "" && !catalog.IsID(query.Cursor) { // The store cannot be listed from it.
 		return api.CrawlPage{}, httpapi.Invalid("query.cursor", "not the next of an earlier page")

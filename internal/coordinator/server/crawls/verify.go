@@ -69,4 +69,5 @@ func (s *Service) fixityOf(c ledger.Crawl) api.Fixity {
 	return shown
 }
 
+// PathAndBody lets the mutation guard show this answer in a problem, if the store lacks the change.
 func (v *verifyReply) PathAndBody() (string, any) { return "", v.Body }

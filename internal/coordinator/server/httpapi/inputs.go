@@ -32,12 +32,14 @@ func (p *CrawlPath) crawlID() string { return p.ID }
 // A CrawlCall is an operation that needs nothing but a crawl's id.
 type CrawlCall = func(ctx context.Context, caller Caller, id string) (api.Crawl, error)
 
+// OnCrawl turns such an operation into a handler.
 func OnCrawl(call CrawlCall) func(context.Context, Caller, *CrawlPath) (*Reply[api.Crawl], error) {
 	return func(ctx context.Context, caller Caller, in *CrawlPath) (*Reply[api.Crawl], error) {
 		return ReplyWith(call(ctx, caller, in.ID))
 	}
 }
 
+// HidePassword is crawl.Spec.HidePassword, with an error that blames the request's seeds.
 func HidePassword(spec *crawl.Spec) error {
 	if err := spec.HidePassword(); err != nil {
 		return Invalid("body.seeds", "%v", err)

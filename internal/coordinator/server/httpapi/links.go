@@ -105,6 +105,7 @@ func (c Caller) LinkExpiry(life time.Duration) time.Time {
 	return expiry.Truncate(time.Second).UTC()
 }
 
+// A read token begins with ReadTokenPrefix. Its signature covers ReadTokenPath followed by a crawl's id, which no download link's path can be.
 const ReadTokenPrefix, ReadTokenPath = "fairshare-read-", "the archive of "
 
 func (l Links) checkReadToken(ctx context.Context, token, id string) (Caller, error) {

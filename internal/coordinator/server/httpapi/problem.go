@@ -142,6 +142,7 @@ func adviceFor(status int) http.Header {
 	return nil
 }
 
+// WriteProblem sends a problem document, for a handler that writes its own answer.
 func WriteProblem(w http.ResponseWriter, p *huma.ErrorModel) {
 	for name, values := range adviceFor(p.Status) {
 		w.Header()[name] = append(w.Header()[name], values...)

@@ -20,8 +20,10 @@ func Optional[T comparable](v T) *T {
 	return &v
 }
 
+// TimeOf returns a stored time as the API shows it.
 func TimeOf(unixNano int64) time.Time { return time.Unix(0, unixNano).UTC() }
 
+// OptionalTime is TimeOf, but returns nil for a time that is not set.
 func OptionalTime(unixNano int64) *time.Time {
 	if unixNano == 0 {
 		return nil

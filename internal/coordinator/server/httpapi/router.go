@@ -1,5 +1,5 @@
 // Package httpapi has what all calls of the API share: routes, authentication, limits, bodies and errors.
-// It knows no route itself. The packages beside it add theirs with Add.
+// It declares no route itself. The packages beside it add theirs with Add.
 //
 // A call passes these steps, in this order:
 //  1. The Authenticator names its Caller (auth.go), and Authorize checks that caller's role (access.go).

@@ -10,10 +10,12 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger"
 )
 
+// ErrChanged returns the 409 for a change that was based on an earlier state of something, such as "seeds".
 func ErrChanged(what string) error {
 	return fmt.Errorf("%w: someone else has changed its %s meanwhile, so nothing was saved; look at it again, and repeat your change", ledger.ErrConflict, what)
 }
 
+// CheckListWas refuses a change if a list is no longer what the request says it was. A request need not say.
 func CheckListWas(what string, was, now []string) error {
 	if was != nil && !slices.Equal(was, now) {
 		return ErrChanged(what)
@@ -21,6 +23,7 @@ func CheckListWas(what string, was, now []string) error {
 	return nil
 }
 
+// CheckMetadataWas is CheckListWas for metadata.
 func CheckMetadataWas(was, now crawl.Metadata) error {
 	if was == nil {
 		return nil

@@ -11,6 +11,7 @@ func (f Finder) Hold(caller httpapi.Caller, id string) (rules.Hold, bool) {
 	return hold, held && caller.Sees(hold.Tenant)
 }
 
+// HoldAdvice tells a user why a deleted crawl's files stay, and how to get the room back.
 func HoldAdvice(reason rules.HoldReason) string {
 	switch reason {
 	case rules.HeldForDamage:

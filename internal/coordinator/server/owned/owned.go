@@ -19,11 +19,6 @@ type Finder struct {
 	Catalog catalog.Catalog
 }
 
-// Collection returns one of the caller's collections.
-func (f Finder) Collection(ctx context.Context, caller httpapi.Caller, path httpapi.CollectionPath) (ledger.Collection, error) {
-	return f.Ledger.Collection(ctx, path.Owner(caller), path.Name)
-}
-
 // Crawl returns a crawl if it is the caller's. Another tenant's is not found, exactly like one
 // that does not exist. A crawl's tenant never changes, so the answer holds for a write that follows.
 func (f Finder) Crawl(ctx context.Context, caller httpapi.Caller, id string) (ledger.Crawl, error) {
@@ -40,9 +35,10 @@ func (f Finder) ConfirmShown(ctx context.Context, crawls ...ledger.Crawl) {
 	}
 }
 
+// ErrGrowing refuses to read an archive that may still grow, although its crawl has ended.
 var ErrGrowing = fmt.Errorf("%w: the crawl is cancelled, but the store has yet to confirm its last pages", httpapi.ErrUnavailable)
 
-// WholeCrawl is owned for a caller who would take the archive of a cancelled crawl for all that it has saved.
+// WholeCrawl is Crawl for a caller who would take the archive of a cancelled crawl for all that it has saved.
 func (f Finder) WholeCrawl(ctx context.Context, caller httpapi.Caller, id string) (ledger.Crawl, error) {
 	c, err := f.Crawl(ctx, caller, id)
 	if err == nil && c.Growing {
@@ -53,6 +49,7 @@ func (f Finder) WholeCrawl(ctx context.Context, caller httpapi.Caller, id string
 
 var errNoImport = fmt.Errorf("import %w", ledger.ErrNotFound)
 
+// Import is Crawl for an import. Any other crawl is not found.
 func (f Finder) Import(ctx context.Context, caller httpapi.Caller, id string) (ledger.Crawl, error) {
 	c, err := f.Crawl(ctx, caller, id)
 	if errors.Is(err, ledger.ErrNoCrawl) || err == nil && !c.Spec.IsImport() {
@@ -60,4 +57,9 @@ func (f Finder) Import(ctx context.Context, caller httpapi.Caller, id string) (l
 	}
 	f.ConfirmShown(ctx, c)
 	return c, err
+}
+
+// Collection returns one of the caller's collections.
+func (f Finder) Collection(ctx context.Context, caller httpapi.Caller, path httpapi.CollectionPath) (ledger.Collection, error) {
+	return f.Ledger.Collection(ctx, path.Owner(caller), path.Name)
 }

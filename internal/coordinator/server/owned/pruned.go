@@ -9,7 +9,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger"
 )
 
-// CrawlOrPruned is owned for those calls.
+// CrawlOrPruned is Crawl for those calls.
 func (f Finder) CrawlOrPruned(ctx context.Context, caller httpapi.Caller, id string) (ledger.Crawl, error) {
 	if !caller.Operator && caller.Tenant == "" {
 		return ledger.Crawl{}, ledger.ErrNoCrawl
@@ -17,7 +17,7 @@ func (f Finder) CrawlOrPruned(ctx context.Context, caller httpapi.Caller, id str
 	return f.Catalog.Remaining(ctx, caller.ListsFor(""), id)
 }
 
-// CrawlWithFiles is owned for WASAPI, in which the operator has every file that is still kept.
+// CrawlWithFiles is Crawl for WASAPI, in which the operator has every file that is still kept.
 func (f Finder) CrawlWithFiles(ctx context.Context, caller httpapi.Caller, id string) (ledger.Crawl, error) {
 	if !caller.Operator && caller.Tenant == "" {
 		return ledger.Crawl{}, ledger.ErrNoCrawl

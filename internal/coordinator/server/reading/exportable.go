@@ -88,6 +88,7 @@ func (s *Service) originalsOf(tenant string) func(id string) archive.Source {
 	}
 }
 
+// ExportableOf describes a crawl's own records to package export. It calls latest if the crawl's manifest turns out to be out of date.
 func (s *Service) ExportableOf(c ledger.Crawl, latest archive.Source) export.Crawl {
 	manifest, position := s.readable(c), c.Head.GetPosition()
 	// The first to ask gets the manifest that is at hand. Those that ask again have found it out of date.

@@ -4,7 +4,7 @@
 Promises: B9 and Q1.
 Trigger: 60 crawls, each with 1,000 seeds of 1 KB.
 Control: as many with 38,000 short seeds, which are as large, but go to the store as a list.
-Cause: Server.prepare (internal/coordinator/server/crawls.go) keeps seeds in the ledger by their number, and countFootprint
+Cause: Service.prepare (internal/coordinator/server/crawls/crawls.go) keeps seeds in the ledger by their number, and countFootprint
 (internal/ledger/rules/footprint.go) counts one copy of a spec, of which etcd and the mirror each keep several.
 """
 from _isolation import *
