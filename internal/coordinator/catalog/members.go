@@ -35,9 +35,9 @@ func (c Catalog) Members(ctx context.Context, collection *wire.CollectionRecord,
 		return nil, "", err
 	}
 	slices.Sort(ids)
-	if ids = slices.DeleteFunc(slices.Compact(ids), func(id string) bool { return id >= below }); len(ids) > limit {
-		ids = ids[len(ids)-limit:]
-		next = ids[0]
+	ids = slices.DeleteFunc(slices.Compact(ids), func(id string) bool { return id >= below })
+	if ids = ids[max(0, len(ids)-limit):]; len(ids) > 0 {
+		next = ids[0] // also for the last of them, so that an index is declared whole only after they have been counted
 	}
 	members = make([]ledger.Crawl, len(ids))
 	err = tree.Each(len(ids), func(i int) (err error) {
