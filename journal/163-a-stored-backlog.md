@@ -32,7 +32,7 @@ Only the chosen one was built, apart from a model that kept its list in memory.
 We kept two things of the old way, for the last eight runs only: the feeds of skipped pages, and pages whose scripts have not been run. Neither is an unsaved URL.
 
 ## Costs
-- The leader reads each ended crawl's whole index, and rewrites the whole list when a crawl changes it. A tenant has one turn at a time for that, and another for crawls of over 200,000 URLs. A collection's watches share one list, and each run reads all of it in every round. We have not timed either on a quiet machine. A test with a full list of 250,000 URLs takes 14 s of a busy one, most of it for the crawl.
+- The leader reads each ended crawl's whole index, and rewrites the whole list when a crawl changes it. A tenant has one turn at a time for that, and another for crawls of over 200,000 URLs. A collection's watches share one list, and each run reads all of it in every round. [Below](#beside-a-full-list) are figures.
 - A list is bounded at 250,000 URLs. The old way had no bound on links, but one of 50,000 pages.
 - The list is not copied to the replica. If it is lost, the search finds all but the links that scripts wrote and the failures of pruned runs and retries.
 - A crawl that is deleted in the moment after its end is erased a few seconds later than before.
@@ -57,6 +57,18 @@ Each of these was right at 76ead242, where every run searched its earlier runs a
 An entry's leaving the list is a claim that the collection has the page. We could keep saved entries with their crawl's id and revive them at a deletion, but the list would then grow with the archive. So a deletion or a move *doubts* the list instead. That changes its mark, which brings in the search that a lost list already had. Only a crawl that has saved a listed URL causes this when it leaves, so tidying up other crawls costs nothing.
 
 A crawl that overflows the list could have been searched in the same way. A watch with a sitemap of 300,000 URLs overflows in every run, though, and would search 128 runs each time. A full list drops the links of sitemaps first instead.
+
+### Beside a full list
+One cut crawl filled a collection's list with 250,000 URLs. Six small watches then ran in that collection every three seconds, and one in another tenant's. Each figure is from one run of 30 s on three busy cores.
+
+| | empty list | full list | after the change below |
+|---|---|---|---|
+| a run in the same collection, median | 0.3 s | 4.4 s | 1.7 s |
+| the other tenant's run, median and worst | 0.29 s, 0.33 s | 0.30 s, 0.59 s | 0.30 s, 0.58 s |
+| the coordinator's CPU | 3 s | 20 s | 14 s |
+| the coordinator's peak memory | 104 MiB | 757 MiB | 671 MiB |
+
+The leader now hashes each entry once, and neither trims nor encodes a list that a run has not changed. It still decodes the whole list for each turn, and up to six turns run at once.
 
 ## Tests that were replaced
 Five tests that were expected to fail are now plain ones: three of 256, and one each of 263 and 268. No other test changed. An independent check compared them with the old ones: each only lost its expected failure. It also found that `awaitEmpty` in `internal/faulttest` read a field that `GET /v1/me` does not have, and made it read `use.bytes`.

@@ -40,8 +40,9 @@ type List []byte
 
 // ListOf encodes entries.
 func ListOf(entries []*Entry) (list List) {
+	var encoded []byte
 	for _, e := range entries {
-		encoded, _ := proto.Marshal(e) // Normalised URLs are UTF-8.
+		encoded, _ = proto.MarshalOptions{}.MarshalAppend(encoded[:0], e) // Normalised URLs are UTF-8.
 		list = protowire.AppendBytes(list, encoded)
 	}
 	return list

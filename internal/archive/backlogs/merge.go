@@ -81,10 +81,12 @@ type merger struct {
 // Merge returns a backlog after a crawl. What the crawl has not touched keeps its place. What it has left pending goes to the
 // end, and behind that goes what has failed. So no group of entries can keep the runs from the others.
 func Merge(ctx context.Context, entries []*Entry, r *Remains) (Merged, error) {
-	m := &merger{Remains: r, ctx: ctx, old: map[Key]*Entry{}, outcomes: map[Key]*outcome{}, origins: map[string]origin{}, seedKeys: map[uint32]uint64{}, lists: map[string]bool{}}
+	m := &merger{Remains: r, ctx: ctx, old: make(map[Key]*Entry, len(entries)), outcomes: map[Key]*outcome{}, origins: map[string]origin{}, seedKeys: map[uint32]uint64{}, lists: map[string]bool{}}
 	m.Numbers = SeedNumbers{}
-	for _, e := range entries {
-		m.old[KeyOf(e)] = e
+	keys := make([]Key, len(entries))
+	for i, e := range entries {
+		keys[i] = KeyOf(e)
+		m.old[keys[i]] = e
 	}
 	unlisted := r.Unread + m.readOutcomes()
 	moved, settled, wanted := map[Key]bool{}, map[Key]bool{}, map[Key]bool{}
@@ -118,13 +120,13 @@ func Merge(ctx context.Context, entries []*Entry, r *Remains) (Merged, error) {
 		}
 	}
 	var merged Merged
-	var next []*Entry
-	for _, e := range entries {
-		key, o := KeyOf(e), m.outcomes[keyOf(e.Url, false)]
+	next := make([]*Entry, 0, len(entries)+len(end))
+	for i, e := range entries {
+		key, o := keys[i], m.outcomes[keys[i]&^1]
 		merged.HasSaved = merged.HasSaved || o != nil && !o.failed
 		switch {
 		case moved[key]:
-		case settled[key], m.hasSaved(e):
+		case settled[key], o != nil && m.hasSaved(e):
 			next = append(next, m.doneWith(e))
 		case wanted[key]:
 			next = append(next, m.rested(m.waitingFor(e)))
@@ -133,7 +135,9 @@ func Merge(ctx context.Context, entries []*Entry, r *Remains) (Merged, error) {
 		}
 	}
 	next = slices.DeleteFunc(append(next, end...), func(e *Entry) bool { return e == nil || e.Failures > eagerTries+rareTries })
-	merged.Entries, merged.Overflow = trim(next, MaxURLs, MaxBytes, func(e *Entry) bool { return e.SavedAt != 0 || m.lists[e.Via] })
+	if merged.Entries = next; len(end) > 0 {
+		merged.Entries, merged.Overflow = trim(next, MaxURLs, MaxBytes, func(e *Entry) bool { return e.SavedAt != 0 || m.lists[e.Via] })
+	}
 	merged.Overflow.Count += unlisted
 	return merged, m.err
 }

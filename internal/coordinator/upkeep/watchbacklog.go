@@ -146,6 +146,7 @@ func (k *backlogKeeper) merge(ctx context.Context, change *rules.BacklogChange, 
 		return err
 	}
 	entries, all := slices.Collect(before.All()), change.Crawls
+	read := entries
 	for i, c := range all {
 		if i > 0 && (isLarge(c) || time.Now().After(end)) {
 			break
@@ -162,7 +163,9 @@ func (k *backlogKeeper) merge(ctx context.Context, change *rules.BacklogChange, 
 			change.Overflows[c.ID] = &wire.Warning{Code: string(crawl.WarnBacklogFull), Count: overflow.Count, Example: overflow.Example[:min(len(overflow.Example), 200)]}
 		}
 	}
-	if after := backlogs.ListOf(entries); !bytes.Equal(before, after) {
+	if slices.Equal(entries, read) { // Most runs of a watch change nothing, and a large list takes long to encode.
+		return nil
+	} else if after := backlogs.ListOf(entries); !bytes.Equal(before, after) {
 		writing, cancel := context.WithTimeout(ctx, time.Minute)
 		defer cancel()
 		change.After = &wire.Backlog{DoubtedAt: change.After.GetDoubtedAt()}
