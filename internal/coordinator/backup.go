@@ -9,8 +9,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/backup"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -65,7 +67,7 @@ func (s backupService) Lease(_ context.Context, request *rpc.LeaseLeftRequest) (
 }
 
 func (s backupService) Recall(_ context.Context, asked *wire.Recollections) (*wire.Recollections, error) {
-	return s.ledger.Recall(asked), nil
+	return ledger.Ask(s.ledger, (*rules.Crawls).Recall, asked), nil
 }
 
 // keepRecalling lets a coordinator that has restarted in an outage of the store show all crawls.

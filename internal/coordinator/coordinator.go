@@ -37,6 +37,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/backup"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/web/fetch"
@@ -192,7 +193,7 @@ func (c *Coordinator) followCapacity(ctx context.Context) error {
 	}
 	return wait.Every(ctx, standingsInterval, func() error {
 		if free, known := store.FreeBytes(c.parts.Store); known {
-			c.ledger.SetStoreCapacity(max(c.ledger.SealedBytes()+free, 1))
+			c.ledger.SetStoreCapacity(max(ledger.View(c.ledger, (*rules.Storage).SealedBytes)+free, 1))
 		}
 		return nil
 	})
@@ -223,7 +224,7 @@ func (c *Coordinator) fetchStandings(ctx context.Context) *rpc.StandingsReply {
 	if own := c.leader.RefreshStandings(); own != nil {
 		return own
 	}
-	address, _ := c.ledger.Leader()
+	address, _ := ledger.View2(c.ledger, (*rules.Workers).Leader)
 	if address == "" || address == c.parts.Address {
 		return nil
 	}

@@ -5,6 +5,8 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
@@ -18,7 +20,7 @@ type leaderRelay struct {
 func relay[Request, Reply any](ctx context.Context, c *Coordinator, request Request,
 	remote func(rpc.LeaderClient, context.Context, Request, ...grpc.CallOption) (Reply, error), local func(context.Context, Request) (Reply, error),
 ) (Reply, error) {
-	if address, _ := c.ledger.Leader(); address != "" && address != c.parts.Address {
+	if address, _ := ledger.View2(c.ledger, (*rules.Workers).Leader); address != "" && address != c.parts.Address {
 		return remote(rpc.NewLeaderClient(c.parts.Network.Conn(address)), ctx, request)
 	}
 	return local(ctx, request)

@@ -12,6 +12,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -107,7 +108,10 @@ func (s ledgerService) Seal(ctx context.Context, request *wire.SealRequest) (*wi
 }
 
 func (s ledgerService) Settle(ctx context.Context, request *wire.SettleRequest) (*wire.SettleReply, error) {
-	return withStatus(&wire.SettleReply{}, s.ledger.Settle(ctx, request))
+	return withStatus(&wire.SettleReply{}, s.ledger.Update(ctx, func(state *rules.State, t *rules.Tx) error {
+		state.Storage.Settle(t, request)
+		return nil
+	}))
 }
 
 func (s ledgerService) Identify(ctx context.Context, request *wire.IdentifyRequest) (*wire.IdentifyReply, error) {
@@ -125,7 +129,7 @@ func (s ledgerService) Identify(ctx context.Context, request *wire.IdentifyReque
 
 // Hold passes a Retry-After on to the leader, for a worker that may not be able to reach it.
 func (s ledgerService) Hold(ctx context.Context, request *wire.HoldRequest) (*wire.HoldReply, error) {
-	if address, _ := s.ledger.Leader(); address != "" && address != s.parts.Address {
+	if address, _ := ledger.View2(s.ledger, (*rules.Workers).Leader); address != "" && address != s.parts.Address {
 		return rpc.NewLeaderClient(s.parts.Network.Conn(address)).Hold(ctx, request)
 	}
 	return s.leader.Hold(ctx, request)
@@ -133,7 +137,7 @@ func (s ledgerService) Hold(ctx context.Context, request *wire.HoldRequest) (*wi
 
 // Announce passes a renderer's report on to the leader.
 func (s ledgerService) Announce(ctx context.Context, report *wire.RendererReport) (*wire.AnnounceReply, error) {
-	if address, _ := s.ledger.Leader(); address != "" && address != s.parts.Address {
+	if address, _ := ledger.View2(s.ledger, (*rules.Workers).Leader); address != "" && address != s.parts.Address {
 		return rpc.NewLeaderClient(s.parts.Network.Conn(address)).Announce(ctx, report)
 	}
 	return s.leader.Announce(ctx, report)
@@ -150,20 +154,22 @@ func (s ledgerService) Locate(ctx context.Context, request *wire.ManifestRequest
 	if err == nil && request.Damaged != nil {
 		manifest.Damaged(ctx, request.Damaged)
 	}
-	manifest.WarnsDamaged = len(s.ledger.Damage(request.Crawl)) > 0
+	manifest.WarnsDamaged = len(ledger.Ask(s.ledger, (*rules.Checks).Damage, request.Crawl)) > 0
 	return withStatus(manifest.Proto(), err)
 }
 
 func (s ledgerService) LocateCollection(ctx context.Context, request *wire.CollectionRequest) (manifest *wire.CollectionManifest, _ error) {
-	c, err := s.ledger.Collection(ctx, cmp.Or(request.Tenant, api.OperatorTenant), request.Name) // To workers, its crawls have no tenant.
-	if err == nil && request.Crawl != "" && !s.ledger.IsIn(request.Crawl, c.Record.Id) {         // Its own may have been deleted, and the name used again.
+	c, err := ledger.Read(ctx, s.ledger, func(state *rules.State) (ledger.Collection, error) {
+		return state.Collections.Get(cmp.Or(request.Tenant, api.OperatorTenant), request.Name)
+	}) // To workers, its crawls have no tenant.
+	if err == nil && request.Crawl != "" && !ledger.View(s.ledger, func(state *rules.State) bool { return state.Collections.IsIn(request.Crawl, c.Record.Id) }) { // Its own may have been deleted, and the name used again.
 		err = ledger.ErrNotFound
 	}
 	if err == nil {
 		err = s.ledger.AwaitErasureCheck(ctx, c.Record.Id)
 	}
 	if err == nil && request.Backlog {
-		manifest, err = s.ledger.LocateBacklog(request.Crawl)
+		manifest, err = ledger.Ask2(s.ledger, (*rules.Collections).LocateBacklog, request.Crawl)
 	} else if err == nil {
 		manifest, err = s.ledger.LocateCollection(kv.Synced(ctx), c.Record, request.Damaged)
 	}

@@ -44,7 +44,7 @@ func (l *Ledger) SubmitListed(ctx context.Context, tenant, by string, spec crawl
 		return Crawl{}, err
 	}
 	c, err := l.show(ctx, id)
-	if errors.Is(err, ErrNoCrawl) && !errors.Is(err, ErrRetired) || l.IsKept(id) {
+	if errors.Is(err, ErrNoCrawl) && !errors.Is(err, ErrRetired) || Ask(l, (*rules.Catalog).IsKept, id) {
 		err = ErrKeyOfDeleted
 	}
 	return c, err
@@ -52,12 +52,12 @@ func (l *Ledger) SubmitListed(ctx context.Context, tenant, by string, spec crawl
 
 // CrawlOfKey returns the id of the crawl that an idempotency key has made, or "", as this coordinator has it now.
 func (l *Ledger) CrawlOfKey(tenant, key string) string {
-	return view(l, func(s *rules.State) string { return s.Requests.MadeBy(requestDigest(tenant, key)) })
+	return Ask(l, (*rules.Requests).MadeBy, requestDigest(tenant, key))
 }
 
 // NoteKey has an idempotency key stand for a crawl that another call has made.
 func (l *Ledger) NoteKey(ctx context.Context, tenant, key, id string) error {
-	return l.update(ctx, l.control, func(s *rules.State, t *rules.Tx) error {
+	return l.Update(ctx, func(s *rules.State, t *rules.Tx) error {
 		s.Requests.Adopt(t, requestDigest(tenant, key), tenant, id)
 		return nil
 	})
@@ -80,7 +80,7 @@ func newID() string { return rules.CrawlIDPrefix(time.Now()) + strings.ToLower(r
 
 // Resume puts a suspended or paused crawl through admission again.
 func (l *Ledger) Resume(ctx context.Context, id, key string) (Crawl, error) {
-	tenant, _ := l.TenantOf(id)
+	tenant, _ := Ask2(l, (*rules.Crawls).TenantOf, id)
 	err := l.apply(ctx, &applicant{subject: id, tenant: tenant, decide: func(a *rules.Admission) error { return a.Resume(id, key) }})
 	return l.showChanged(ctx, id, err)
 }

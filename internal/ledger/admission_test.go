@@ -16,6 +16,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -44,7 +45,7 @@ func TestLimitsAreExactAmongCoordinators(t *testing.T) {
 			must(c.ledgers[0].CreateTenant(c.ctx, "small", &wire.TenantLimits{MaxRunning: new(int64(70)), MaxQueued: new(int64(20))}))
 			c.setFaults(ledgertest.Faults{Delay: 20 * time.Millisecond, WatchDelay: 30 * time.Millisecond})
 			refused := c.burst(400, func(i int) string { return []string{"small", "large"}[i%2] })
-			small, all := must(c.ledgers[0].Tenant(c.ctx, "small")), must(c.ledgers[0].Cluster(c.ctx))
+			small, all := must(ledger.Read(c.ctx, c.ledgers[0], func(s *rules.State) (ledger.Tenant, error) { return s.Accounts.Tenant("small") })), must(ledger.Read(c.ctx, c.ledgers[0], func(s *rules.State) (ledger.Cluster, error) { return s.Workers.Cluster(), nil }))
 			if small.Running != 70 || small.Queued != 20 || refused != 110 || all.Running != 250 || all.Queued != 40 {
 				c.Errorf("seed %d: tenant %+v, cluster %+v, %d refused", seed, small, all, refused)
 			}
@@ -70,7 +71,7 @@ func TestAWorkerAddsNoMoreCrawlsToMaxRunningThanItsMemoryHolds(t *testing.T) {
 		small.Lease.MaxCrawls = 5
 		must(c.ledgers[1].Renew(c.ctx, small))
 		c.join("large")
-		if got := must(c.ledgers[1].Cluster(c.ctx)).MaxRunning; got != 5+8*16 {
+		if got := must(ledger.Read(c.ctx, c.ledgers[1], func(s *rules.State) (ledger.Cluster, error) { return s.Workers.Cluster(), nil })).MaxRunning; got != 5+8*16 {
 			c.Errorf("max_running is %d", got)
 		}
 	})
@@ -111,7 +112,9 @@ func TestTenantAtItsLimitHoldsUpNobodyElse(t *testing.T) {
 		waiting := c.submit("small").ID
 		c.wantState(c.submit("other").ID, crawl.Running)
 		c.wantState(waiting, crawl.Queued)
-		check(c.ledgers[1].SetLimits(c.ctx, "small", func(*wire.TenantLimits) *wire.TenantLimits { return nil }))
+		check(c.ledgers[1].Update(c.ctx, func(s *rules.State, tx *rules.Tx) error {
+			return s.Accounts.SetLimits(tx, "small", func(*wire.TenantLimits) *wire.TenantLimits { return nil })
+		}))
 		settle()
 		c.wantState(waiting, crawl.Running)
 	})
@@ -151,7 +154,7 @@ func TestIdempotencyKeyMakesOneCrawl(t *testing.T) {
 			clients.Go(func() { ids[i] = must(c.ledgers[i%3].Submit(c.ctx, "library", newSpec(), "key")).ID })
 		}
 		clients.Wait()
-		if ids = slices.Compact(ids); len(ids) != 1 || must(c.ledgers[0].Cluster(c.ctx)).Running != 1 {
+		if ids = slices.Compact(ids); len(ids) != 1 || must(ledger.Read(c.ctx, c.ledgers[0], func(s *rules.State) (ledger.Cluster, error) { return s.Workers.Cluster(), nil })).Running != 1 {
 			c.Errorf("crawls %v", ids)
 		}
 		different := newSpec()
@@ -191,8 +194,10 @@ func TestNewBoundsReachRunningCrawls(t *testing.T) {
 		must(c.ledgers[0].CreateTenant(c.ctx, "library", &wire.TenantLimits{}))
 		c.submit("library")
 		before := w.assignment()
-		check(c.ledgers[0].SetLimits(c.ctx, "library", func(*wire.TenantLimits) *wire.TenantLimits {
-			return &wire.TenantLimits{MinDelayMs: new(int64(5000))}
+		check(c.ledgers[0].Update(c.ctx, func(s *rules.State, tx *rules.Tx) error {
+			return s.Accounts.SetLimits(tx, "library", func(*wire.TenantLimits) *wire.TenantLimits {
+				return &wire.TenantLimits{MinDelayMs: new(int64(5000))}
+			})
 		}))
 		after := w.assignment()
 		var spec crawl.Spec
@@ -220,7 +225,7 @@ func TestOldTokenFailsAtOnceEverywhere(t *testing.T) {
 			c.Errorf("the old token: %v", err)
 		}
 		must(c.ledgers[1].Authenticate(c.ctx, fresh))
-		check(c.ledgers[0].RevokeToken(c.ctx, "library"))
+		check(c.ledgers[0].Update(c.ctx, func(s *rules.State, tx *rules.Tx) error { return s.Accounts.SetToken(tx, "library", nil) }))
 		if _, err := c.ledgers[1].Authenticate(c.ctx, fresh); !errors.Is(err, ledger.ErrNotFound) {
 			c.Errorf("the revoked token: %v", err)
 		}

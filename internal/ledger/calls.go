@@ -110,7 +110,7 @@ func (l *Ledger) Require(ctx context.Context, term func(*rules.State, *rules.Tx)
 		c.terms = append(c.terms, term)
 		c.mu.Unlock()
 	}
-	_, err := read(ctx, l, func(s *rules.State) (any, error) { return s.Decide(rules.Env{Now: time.Now()}, term) })
+	_, err := Read(ctx, l, func(s *rules.State) (any, error) { return s.Decide(rules.Env{Now: time.Now()}, term) })
 	return err
 }
 
@@ -139,17 +139,17 @@ func (l *Ledger) NoteRefusal(ctx context.Context, conflict bool) (changed bool, 
 		c.id += notFound
 	}
 	c.mu.Unlock()
-	if err := l.update(ctx, l.control, func(*rules.State, *rules.Tx) error { return nil }); err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrConflict) {
+	if err := l.Update(ctx, func(*rules.State, *rules.Tx) error { return nil }); err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrConflict) {
 		return false, err
 	}
-	first := view(l, func(s *rules.State) string { return s.Requests.MadeBy(c.request) })
+	first := Ask(l, (*rules.Requests).MadeBy, c.request)
 	return first != "" && refusalOf(first) == nil, nil
 }
 
 // RestOnCrawl says that the context's call has found its change made to a crawl, so that Confirm waits for nothing newer.
 func (l *Ledger) RestOnCrawl(ctx context.Context, id string) {
 	if c := callOf(ctx); c != nil {
-		changed := view(l, func(s *rules.State) rules.Mark { return s.Backup.LastChangeOf(id) })
+		changed := Ask(l, (*rules.Backup).LastChangeOf, id)
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.group, c.restsOn = cmp.Or(c.group, changed.Group), changed.Revision
@@ -204,7 +204,7 @@ func (c *call) outcome() (decided rules.Mark, repeated bool) {
 
 // CheckSameGroup fails if the coordinators have bootstrapped since the context's call was decided.
 func (l *Ledger) CheckSameGroup(ctx context.Context) error {
-	latest, _ := view2(l, func(s *rules.State) (rules.Mark, time.Time) { return s.Backup.LastChange() })
+	latest, _ := View2(l, (*rules.Backup).LastChange)
 	if decided, _ := callOf(ctx).outcome(); decided.Group != 0 && decided.Group != latest.Group {
 		return ErrBootstrapped
 	}
@@ -214,7 +214,7 @@ func (l *Ledger) CheckSameGroup(ctx context.Context) error {
 // Confirm returns nil once the store has all that this coordinator knows. A repeated call waits only for
 // what its first try has changed, or a store that is always some seconds behind would never confirm it.
 func (l *Ledger) Confirm(ctx context.Context) error {
-	change, _ := view2(l, func(s *rules.State) (rules.Mark, time.Time) { return s.Backup.LastChange() })
+	change, _ := View2(l, (*rules.Backup).LastChange)
 	if err := l.CheckSameGroup(ctx); err != nil {
 		return err
 	}
@@ -229,9 +229,9 @@ func (l *Ledger) awaitConfirmed(ctx context.Context, change rules.Mark) error {
 	if w == nil {
 		return nil
 	}
-	_, since := view2(l, func(s *rules.State) (rules.Mark, time.Time) { return s.Backup.LastChange() })
+	_, since := View2(l, (*rules.Backup).LastChange)
 	for !l.backedUpBy(ctx, change, time.Now().Add(max(lastChance, confirmTimeout-time.Since(since)))) {
-		latest, progressed := view2(l, func(s *rules.State) (rules.Mark, time.Time) { return s.Backup.LastChange() })
+		latest, progressed := View2(l, (*rules.Backup).LastChange)
 		if latest.Group != change.Group {
 			return ErrBootstrapped
 		} else if err := (*w).CheckInCharge(); err != nil {

@@ -35,7 +35,10 @@ func withLoneLedger(t *testing.T, test func(*testing.T, context.Context, *ledger
 func TestAChangeIsMadeOnlyWhileItsClientWaitsAndItsTermsHold(t *testing.T) {
 	withLoneLedger(t, func(t *testing.T, ctx context.Context, l *ledger.Ledger, spec crawl.Spec) {
 		abandoned := ledger.WithCall(ctx, ledger.Call{HungUp: func() bool { return true }})
-		if l.SetReleased(abandoned, "crawl", true) == nil || l.IsReleased("crawl") {
+		if l.Update(abandoned, func(s *rules.State, tx *rules.Tx) error {
+			s.Accounts.SetReleased(tx, "crawl", true)
+			return nil
+		}) == nil || ledger.Ask(l, (*rules.Accounts).IsReleased, "crawl") {
 			t.Error("a change was made for a client that had hung up")
 		}
 
@@ -55,7 +58,7 @@ func TestAnUploadIsAbandonedOnceItsRepeatHasSucceeded(t *testing.T) {
 		spec.Import.From = crawl.FromUpload
 		broken, repeat := must(l.Submit(ctx, "library", spec, "key")).ID, must(l.Submit(ctx, "library", spec, "key")).ID
 		must(l.CompleteUpload(ctx, "library", repeat, "key", &wire.ImportFile{Size: 1}))
-		if ids := l.AbandonedUploads(); len(ids) != 1 || ids[0] != broken {
+		if ids := ledger.Ask(l, (*rules.Crawls).AbandonedUploads, time.Now()); len(ids) != 1 || ids[0] != broken {
 			t.Errorf("%v are abandoned, and not %s", ids, broken)
 		}
 	})
@@ -76,7 +79,7 @@ func TestARunThatAWrongClockHasPutFarAheadIsBroughtBack(t *testing.T) {
 		term := must(l.Lead(must(ctx, err), "leader"))
 		tasks.Go(func() { _ = term.Run(ctx) })
 		time.Sleep(2 * time.Minute)
-		if due := time.Unix(0, must(l.Schedule(ctx, id)).Next()); !due.Equal(first.Add(time.Hour)) {
+		if due := time.Unix(0, must(ledger.Read(ctx, l, func(s *rules.State) (ledger.Schedule, error) { return s.Schedules.Get(id) })).Next()); !due.Equal(first.Add(time.Hour)) {
 			t.Errorf("after the run of %v, the next is due at %v", first, due)
 		}
 	})

@@ -26,7 +26,7 @@ func (term *Term) keepRunsNear(ctx context.Context) {
 func (term *Term) bringRunsBack(ctx context.Context) error {
 	now, next := time.Now(), map[string]time.Time{}
 	var far []Schedule
-	for _, s := range view(term.ledger, func(s *rules.State) []Schedule { return s.Schedules.List(Query{Limit: math.MaxInt32 - 1}) }) {
+	for _, s := range Ask(term.Ledger, (*rules.Schedules).List, Query{Limit: math.MaxInt32 - 1}) {
 		if soon := now.Add(clockSlack); !s.Record.Paused && s.Runs.LastDue != 0 && s.Runs.Due > soon.UnixNano() && s.Runs.Due > term.nextRun(s, soon).UnixNano() {
 			far, next[s.ID] = append(far, s), term.nextRun(s, time.Unix(0, max(now.UnixNano(), s.Runs.LastDue))) // No run is made twice.
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -15,7 +16,9 @@ func (c *cluster) afterJump() (acted func() bool) {
 	time.Sleep(time.Second)
 	l.SetClockStep(24 * time.Hour)
 	id := must(l.CreateSchedule(c.ctx, "library", newSpec(), "", "", &wire.ScheduleRecord{Cron: "@daily", Timezone: "UTC", KeepDays: 1}, time.Now())).ID
-	return func() bool { return must(l.Schedule(c.ctx, id)).Runs.Crawl != "" || len(l.PruningSchedules()) > 0 }
+	return func() bool {
+		return must(ledger.Read(c.ctx, l, func(s *rules.State) (ledger.Schedule, error) { return s.Schedules.Get(id) })).Runs.Crawl != "" || len(l.PruningSchedules()) > 0
+	}
 }
 
 func TestNoRunIsMadeOrPrunedWhileTheLeadersClockHasJumpedAhead(t *testing.T) {
@@ -49,10 +52,10 @@ func TestRunsGoByATimeThatMostClocksHaveReached(t *testing.T) {
 		simulate(t, options{clocks: test.others}, func(c *cluster) {
 			l := c.ledgers[0]
 			id := must(l.CreateSchedule(c.ctx, "library", newSpec(), "", "", &wire.ScheduleRecord{Cron: "@daily", Timezone: "UTC"}, time.Now().Add(time.Minute))).ID
-			if time.Sleep(test.wait + 55*time.Second); must(l.Schedule(c.ctx, id)).Runs.Crawl != "" {
+			if time.Sleep(test.wait + 55*time.Second); must(ledger.Read(c.ctx, l, func(s *rules.State) (ledger.Schedule, error) { return s.Schedules.Get(id) })).Runs.Crawl != "" {
 				t.Errorf("%s: the run is early", name)
 			}
-			if time.Sleep(7 * time.Second); must(l.Schedule(c.ctx, id)).Runs.Crawl == "" {
+			if time.Sleep(7 * time.Second); must(ledger.Read(c.ctx, l, func(s *rules.State) (ledger.Schedule, error) { return s.Schedules.Get(id) })).Runs.Crawl == "" {
 				t.Errorf("%s: the run is late", name)
 			}
 			if lead := time.Since(l.AgreedTime()); (lead - test.wait).Abs() > 3*time.Second {
@@ -68,7 +71,7 @@ func TestAClockThatWasNeverComparedCountsOnlyAfterAnOverride(t *testing.T) {
 		simulate(t, options{clocks: []ledger.AskClock{silent, silent}, overridden: overridden}, func(c *cluster) {
 			l := c.ledgers[0]
 			id := must(l.CreateSchedule(c.ctx, "library", newSpec(), "", "", &wire.ScheduleRecord{Cron: "@daily", Timezone: "UTC"}, time.Now())).ID
-			if time.Sleep(time.Minute); (must(l.Schedule(c.ctx, id)).Runs.Crawl != "") != overridden {
+			if time.Sleep(time.Minute); (must(ledger.Read(c.ctx, l, func(s *rules.State) (ledger.Schedule, error) { return s.Schedules.Get(id) })).Runs.Crawl != "") != overridden {
 				t.Errorf("overridden: %t, but the run says otherwise", overridden)
 			}
 		})

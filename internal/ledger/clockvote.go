@@ -61,10 +61,10 @@ func (l *Ledger) AgreedTime() time.Time { return time.Now().Add(-l.clockLead()) 
 
 // Ago returns the latest time that most clocks call so long ago, and since which the cluster has seen so much pass.
 func (l *Ledger) Ago(age time.Duration) time.Time {
-	return view(l, func(s *rules.State) time.Time { return s.Clock.Ago(l.AgreedTime(), age) })
+	return View(l, func(s *rules.State) time.Time { return s.Clock.Ago(l.AgreedTime(), age) })
 }
 
 // NoteTime must be called every few minutes, or the time does not count for Ago.
 func (term *Term) NoteTime(ctx context.Context) error {
-	return term.update(ctx, func(s *rules.State, t *rules.Tx) { s.Clock.NoteTime(t, term.ledger.AgreedTime()) })
+	return term.Update(ctx, func(s *rules.State, t *rules.Tx) { s.Clock.NoteTime(t, term.Ledger.AgreedTime()) })
 }

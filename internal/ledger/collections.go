@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -35,25 +34,10 @@ func (l *Ledger) EditCollection(ctx context.Context, tenant, name, key string, e
 }
 
 func (l *Ledger) updateCollection(ctx context.Context, tenant, name string, decide func(*rules.State, *rules.Tx) error) (Collection, error) {
-	if err := l.update(ctx, l.control, decide); err != nil {
+	if err := l.Update(ctx, decide); err != nil {
 		return Collection{}, err
 	}
-	return view2(l, func(s *rules.State) (Collection, error) { return s.Collections.Get(tenant, name) })
-}
-
-// Collection returns one of a tenant's collections.
-func (l *Ledger) Collection(ctx context.Context, tenant, name string) (Collection, error) {
-	return read(ctx, l, func(s *rules.State) (Collection, error) { return s.Collections.Get(tenant, name) })
-}
-
-// Collections returns those of a tenant, or of all, whose rules.CollectionPath follows one.
-func (l *Ledger) Collections(ctx context.Context, tenant, after string, limit int) ([]Collection, error) {
-	return read(ctx, l, func(s *rules.State) ([]Collection, error) { return s.Collections.List(tenant, after, limit), nil })
-}
-
-// DeleteCollection leaves its crawls in no collection.
-func (l *Ledger) DeleteCollection(ctx context.Context, c *wire.CollectionRecord) error {
-	return l.update(ctx, l.control, func(s *rules.State, t *rules.Tx) error { return s.Collections.Delete(t, c) })
+	return View2(l, func(s *rules.State) (Collection, error) { return s.Collections.Get(tenant, name) })
 }
 
 // LocateCollection says where a collection's captures are found. If the caller names a table that it has
@@ -64,7 +48,7 @@ func (l *Ledger) LocateCollection(ctx context.Context, c *wire.CollectionRecord,
 			return nil, err
 		}
 	}
-	index, err := read(ctx, l, func(s *rules.State) (rules.Index, error) { return s.Collections.Index(c.Id) })
+	index, err := Read(ctx, l, func(s *rules.State) (rules.Index, error) { return s.Collections.Index(c.Id) })
 	isWhole := func(s *rules.State) bool {
 		index, err = s.Collections.Index(c.Id)
 		return index.Collection.GetReindexBelow() == ""
@@ -73,19 +57,4 @@ func (l *Ledger) LocateCollection(ctx context.Context, c *wire.CollectionRecord,
 		return nil, ErrReindexing
 	}
 	return &wire.CollectionManifest{Tables: index.Tables, Memberships: slices.Collect(maps.Values(index.Memberships))}, err
-}
-
-// Labels returns, by crawl, those that the catalog lacks: of one tenant, or of all.
-func (l *Ledger) Labels(tenant string) map[string]*wire.Label {
-	return view(l, func(s *rules.State) map[string]*wire.Label { return s.Collections.Labels(tenant) })
-}
-
-// Labelled is rules.State.Labelled.
-func (l *Ledger) Labelled(c Crawl, label *wire.Label) Crawl {
-	return view(l, func(s *rules.State) Crawl { return s.Collections.Labelled(c, label) })
-}
-
-// Relabel changes the labels of an ended crawl. It may call edit more than once, and ignores what else that changes.
-func (l *Ledger) Relabel(ctx context.Context, ended Crawl, retries []Crawl, key string, edit func(*crawl.Spec) error) error {
-	return l.update(ctx, l.control, func(s *rules.State, t *rules.Tx) error { return s.Collections.Relabel(t, ended, retries, key, edit) })
 }

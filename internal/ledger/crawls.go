@@ -20,7 +20,7 @@ func (l *Ledger) Crawl(ctx context.Context, id string) (Crawl, error) {
 	}
 	c, err := l.show(ctx, id)
 	if errors.Is(err, ErrUnavailable) && ctx.Value(unshownKey{}) != nil && l.StoreIsFull() {
-		return view2(l, func(s *rules.State) (Crawl, error) { return s.Crawls.Unshown(id) })
+		return Ask2(l, (*rules.Crawls).Unshown, id)
 	}
 	return c, err
 }
@@ -55,7 +55,7 @@ func (l *Ledger) showChanged(ctx context.Context, id string, err error) (Crawl, 
 		return l.show(ctx, id)
 	}
 	shown := func(s *rules.State) bool { return s.Crawls.StopIsShown(id) }
-	if errors.Is(err, ErrConflict) && (l.awaitShown(ctx, shown) != nil || !view(l, shown)) {
+	if errors.Is(err, ErrConflict) && (l.awaitShown(ctx, shown) != nil || !View(l, shown)) {
 		err = fmt.Errorf("%w: the crawl is finishing", ErrUnavailable)
 	}
 	return Crawl{}, err
@@ -75,17 +75,12 @@ func (l *Ledger) Crawls(ctx context.Context, query Query) (crawls []Crawl, more 
 
 // CachedCrawl returns a crawl as this coordinator has it now, which may be out of date.
 func (l *Ledger) CachedCrawl(id string) (Crawl, bool) {
-	c, err := view2(l, func(s *rules.State) (Crawl, error) { return s.Crawls.Get(id) })
+	c, err := Ask2(l, (*rules.Crawls).Get, id)
 	return c, err == nil
 }
 
-// Holder says where a crawl's holder listens, and the crawl's token. The address is empty if there is no holder.
-func (l *Ledger) Holder(id string) (address string, token int64) {
-	return view2(l, func(s *rules.State) (string, int64) { return s.Crawls.Holder(id) })
-}
-
 func (l *Ledger) updateCrawl(ctx context.Context, id string, decide func(*rules.State, *rules.Tx) error) (Crawl, error) {
-	return l.showChanged(ctx, id, l.update(ctx, l.control, decide))
+	return l.showChanged(ctx, id, l.Update(ctx, decide))
 }
 
 // Edit changes a crawl's spec, apart from its seeds. It may call edit more than
@@ -104,7 +99,7 @@ func (l *Ledger) Cancel(ctx context.Context, id string) (Crawl, error) {
 	return l.updateCrawl(ctx, id, func(s *rules.State, t *rules.Tx) error { return s.Crawls.Cancel(t, id) })
 }
 
-// BeginCancel is Cancel, except that a large crawl only stops at first: see [rules.Tx.BeginCancel].
+// BeginCancel is Cancel, except that a large crawl only stops at first: see [rules.Crawls.BeginCancel].
 func (l *Ledger) BeginCancel(ctx context.Context, id string) (Crawl, error) {
 	return l.updateCrawl(ctx, id, func(s *rules.State, t *rules.Tx) error { return s.Crawls.BeginCancel(t, id) })
 }
@@ -130,7 +125,7 @@ func (l *Ledger) Prune(ctx context.Context, c Crawl, checkStore func() error) er
 // askStore returns what a transaction needs to tell whether a retired crawl may need another.
 func (l *Ledger) askStore(ctx context.Context, id string, checkStore func() error) (int64, error) {
 	var retired bool
-	asked, err := read(ctx, l, func(s *rules.State) (int64, error) {
+	asked, err := Read(ctx, l, func(s *rules.State) (int64, error) {
 		_, err := s.Crawls.Get(id)
 		retired = errors.Is(err, ErrRetired)
 		return s.Catalog.LastRetirement(), nil
@@ -150,7 +145,7 @@ func (l *Ledger) delete(ctx context.Context, c Crawl, checkStore func() error, d
 	if err != nil {
 		return err
 	}
-	return l.update(ctx, l.control, func(s *rules.State, t *rules.Tx) error {
+	return l.Update(ctx, func(s *rules.State, t *rules.Tx) error {
 		if !full && !s.Crawls.StopIsShown(c.ID) {
 			return fmt.Errorf("%w: the crawl has not ended", ErrConflict)
 		}
@@ -158,12 +153,7 @@ func (l *Ledger) delete(ctx context.Context, c Crawl, checkStore func() error, d
 	})
 }
 
-// IsDeleted reports whether a crawl has been deleted so lately that the store may still have its record.
-func (l *Ledger) IsDeleted(id string) bool {
-	return view(l, func(s *rules.State) bool { return s.Catalog.IsDeleted(id) })
-}
-
 // IsGone reports whether a crawl is kept or deleted. It asks both at once, since a crawl goes from one to the other.
 func (l *Ledger) IsGone(id string) bool {
-	return view(l, func(s *rules.State) bool { return s.Catalog.IsKept(id) || s.Catalog.IsDeleted(id) })
+	return View(l, func(s *rules.State) bool { return s.Catalog.IsKept(id) || s.Catalog.IsDeleted(id) })
 }

@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"context"
-	"time"
 
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -21,9 +20,4 @@ func (l *Ledger) CompleteUpload(ctx context.Context, tenant, id, idempotencyKey 
 		return "", err
 	}
 	return outcome, nil
-}
-
-// AbandonedUploads returns the imports whose file can no longer arrive, as this coordinator has them now.
-func (l *Ledger) AbandonedUploads() []string {
-	return view(l, func(s *rules.State) []string { return s.Crawls.AbandonedUploads(time.Now()) })
 }

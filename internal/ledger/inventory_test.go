@@ -9,31 +9,32 @@ import (
 
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
 
 func TestTermInheritsTheInventoryOfTheOneJustBeforeIt(t *testing.T) {
 	simulate(t, options{}, func(c *cluster) {
 		time.Sleep(time.Second) // for all to see the leader at work: its first pulse may precede their start
 		old := c.term
-		check(old.SaveInventory(c.ctx, 0, []uint64{1, 2}, true))
-		check(old.SaveInventory(c.ctx, 1, []uint64{2, 3}, true))
-		check(old.SaveInventory(c.ctx, 1, []uint64{2, 3}, true)) // as after an error
-		check(old.SaveInventory(c.ctx, 2, []uint64{1 << 31}, false))
+		check(old.Update(c.ctx, func(s *rules.State, tx *rules.Tx) { s.Hosts.SaveInventory(tx, old.Term, 0, []uint64{1, 2}, true) }))
+		check(old.Update(c.ctx, func(s *rules.State, tx *rules.Tx) { s.Hosts.SaveInventory(tx, old.Term, 1, []uint64{2, 3}, true) }))
+		check(old.Update(c.ctx, func(s *rules.State, tx *rules.Tx) { s.Hosts.SaveInventory(tx, old.Term, 1, []uint64{2, 3}, true) })) // as after an error
+		check(old.Update(c.ctx, func(s *rules.State, tx *rules.Tx) { s.Hosts.SaveInventory(tx, old.Term, 2, []uint64{1 << 31}, false) }))
 		c.lead(1)
-		if err := old.SaveInventory(c.ctx, 3, []uint64{4}, false); !errors.Is(err, ledger.ErrDeposed) {
+		if err := old.Update(c.ctx, func(s *rules.State, tx *rules.Tx) { s.Hosts.SaveInventory(tx, old.Term, 3, []uint64{4}, false) }); !errors.Is(err, ledger.ErrDeposed) {
 			c.Errorf("a deposed leader's write: %v", err)
 		}
-		hosts, ok := c.term.Inherited()
+		hosts, ok := ledger.Ask2(c.term.Ledger, (*rules.Hosts).Inherited, c.term.Term)
 		if slices.Sort(hosts); !ok || !slices.Equal(hosts, []uint64{2, 3, 1 << 31}) {
 			c.Errorf("inherited %v, %v", hosts, ok)
 		}
 		c.lead(2)
-		if hosts, ok := c.term.Inherited(); ok {
+		if hosts, ok := ledger.Ask2(c.term.Ledger, (*rules.Hosts).Inherited, c.term.Term); ok {
 			c.Errorf("inherited %v from a term that wrote nothing", hosts)
 		}
-		check(c.term.SaveInventory(c.ctx, 0, nil, true))
+		check(c.term.Update(c.ctx, func(s *rules.State, tx *rules.Tx) { s.Hosts.SaveInventory(tx, c.term.Term, 0, nil, true) }))
 		c.lead(0)
-		if hosts, ok := c.term.Inherited(); !ok || len(hosts) > 0 {
+		if hosts, ok := ledger.Ask2(c.term.Ledger, (*rules.Hosts).Inherited, c.term.Term); !ok || len(hosts) > 0 {
 			c.Errorf("inherited %v, %v from an idle term", hosts, ok)
 		}
 	})
@@ -43,14 +44,14 @@ func TestTermInheritsTheInventoryOfTheOneJustBeforeIt(t *testing.T) {
 func TestCoordinatorThatSawNoLeaderAtWorkInheritsNothing(t *testing.T) {
 	simulate(t, options{}, func(c *cluster) {
 		settle()
-		check(c.term.SaveInventory(c.ctx, 0, []uint64{1}, true))
+		check(c.term.Update(c.ctx, func(s *rules.State, tx *rules.Tx) { s.Hosts.SaveInventory(tx, c.term.Term, 0, []uint64{1}, true) }))
 		c.setFaults(ledgertest.Faults{Cut: true})
 		settle()
 		client, restored := c.kv.Client(99), ledger.New(ledger.Config{Log: slog.New(slog.DiscardHandler)})
 		c.clients = append(c.clients, client)
 		c.tasks.Go(func() { _ = restored.Run(c.ctx, client) })
 		settle()
-		if hosts, ok := must(restored.Lead(c.ctx, "restored")).Inherited(); ok {
+		if hosts, ok := ledger.Ask2(must(restored.Lead(c.ctx, "restored")).Ledger, (*rules.Hosts).Inherited, must(restored.Lead(c.ctx, "restored")).Term); ok {
 			c.Errorf("inherited %v", hosts)
 		}
 	})
@@ -60,12 +61,12 @@ func TestARestartedCoordinatorKnowsThatALeaseEndedLongAgo(t *testing.T) {
 	simulate(t, options{}, func(c *cluster) {
 		c.join("w").kill()
 		time.Sleep(10 * time.Second)
-		left := c.ledgers[0].LastLeave()
+		left := ledger.View(c.ledgers[0], (*rules.Workers).LastLeave)
 		time.Sleep(10 * time.Minute)
 		restarted := ledger.New(ledger.Config{Log: slog.New(slog.DiscardHandler)})
 		c.tasks.Go(func() { _ = restarted.Run(c.ctx, c.clients[1]) })
 		check(restarted.Sync(c.ctx))
-		if got := restarted.LastLeave(); left.IsZero() || got.Before(left) || time.Since(got) < 4*time.Minute || !c.ledgers[0].LastLeave().Equal(left) {
+		if got := ledger.View(restarted, (*rules.Workers).LastLeave); left.IsZero() || got.Before(left) || time.Since(got) < 4*time.Minute || !ledger.View(c.ledgers[0], (*rules.Workers).LastLeave).Equal(left) {
 			c.Errorf("a lease ended %v ago, and it takes that for %v", time.Since(left), time.Since(got))
 		}
 	})

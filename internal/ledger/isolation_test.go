@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/timing"
 )
@@ -87,7 +88,9 @@ func TestAChangeOfStateDoesNotRewriteACrawlsPatterns(t *testing.T) {
 func TestHugeRecordsOfAnOlderReleaseBlockNothing(t *testing.T) {
 	const huge, crawls = 3 << 20, 4
 	setLimits := func(c *cluster, limits *wire.TenantLimits) {
-		check(c.ledgers[0].SetLimits(c.ctx, "old", func(*wire.TenantLimits) *wire.TenantLimits { return limits }))
+		check(c.ledgers[0].Update(c.ctx, func(s *rules.State, tx *rules.Tx) error {
+			return s.Accounts.SetLimits(tx, "old", func(*wire.TenantLimits) *wire.TenantLimits { return limits })
+		}))
 	}
 	for name, test := range map[string]struct {
 		from, to crawl.State

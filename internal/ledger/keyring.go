@@ -27,12 +27,12 @@ func hasNewOperator(config Config) bool {
 
 // ReadKeys returns the keys with which read tokens may have been signed. The first is for new ones.
 func (l *Ledger) ReadKeys() []string {
-	return append(l.cipher.decryptAll(view(l, func(s *rules.State) []string { return s.Secrets.ReadKeys() })), l.cipher.Secret)
+	return append(l.cipher.decryptAll(View(l, (*rules.Secrets).ReadKeys)), l.cipher.Secret)
 }
 
 // renewKeyring brings the ledger into line with this coordinator's secret.
 func (l *Ledger) renewKeyring(ctx context.Context, c Cipher) error {
-	return l.update(ctx, l.control, func(s *rules.State, t *rules.Tx) error {
+	return l.Update(ctx, func(s *rules.State, t *rules.Tx) error {
 		s.Secrets.RenewKeyring(t, func(keys []string) []string {
 			if len(keys) == 0 { // An upgrade may come together with a new secret.
 				keys = append([]string{c.Secret}, slices.DeleteFunc(c.secrets()[1:], func(old string) bool { return old == "" })...)

@@ -1,5 +1,6 @@
-// Package ledger holds the cluster's truth: tenants, crawls, leases and heads. It has the
-// calls that the rest of a coordinator makes, and the leader's loops. Its parts are:
+// Package ledger holds the cluster's truth: tenants, crawls, leases and heads. The rest of a coordinator
+// uses it through View, Read and Update (access.go). The other calls add something, such as ids, encryption or a wait
+// for the backup. It also has the leader's loops. Its parts are:
 //
 //	rules   what the ledger knows and how it decides, without I/O
 //	kv      etcd: following it in memory, linearizable reads, and batched writes
@@ -16,7 +17,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -177,7 +177,7 @@ func (l *Ledger) Sync(ctx context.Context) error {
 // AllowBackup waits for the backup to have all that this coordinator knows. It gives up when the
 // backup has been stuck for backupPatience, so during an outage it does not wait at all.
 func (l *Ledger) AllowBackup(ctx context.Context) {
-	change, since := view2(l, func(s *rules.State) (rules.Mark, time.Time) { return s.Backup.LastChange() })
+	change, since := View2(l, (*rules.Backup).LastChange)
 	l.backedUpBy(ctx, change, since.Add(backupPatience))
 }
 
@@ -197,7 +197,7 @@ func (l *Ledger) CheckHealth(ctx context.Context) error {
 	if err := l.Sync(ctx); err != nil {
 		return err
 	}
-	if w := l.backup.Load(); w != nil && !(*w).StoreHasFailed() && !view(l, func(s *rules.State) bool { return s.Backup.Has(1) }) {
+	if w := l.backup.Load(); w != nil && !(*w).StoreHasFailed() && !Ask(l, (*rules.Backup).Has, 1) {
 		return ErrUnavailable
 	}
 	return nil
@@ -214,10 +214,10 @@ func (l *Ledger) CheckContact() error {
 // awaitShown is for an answer that would mislead without the backup. It waits until shown is true, or the
 // store has been given its time. It waits for longer if an election holds the backup up, and fails if ctx ends first.
 func (l *Ledger) awaitShown(ctx context.Context, shown func(*rules.State) bool) error {
-	if view(l, shown) {
+	if View(l, shown) {
 		return nil
 	}
-	for l.AllowBackup(ctx); !view(l, shown); {
+	for l.AllowBackup(ctx); !View(l, shown); {
 		if w := l.backup.Load(); w == nil || (*w).StoreStalls() {
 			break
 		}
@@ -235,35 +235,6 @@ func (l *Ledger) SetLoads(loads map[string]float64) { l.loads.Store(&loads) }
 // SetStoreCapacity gives an estimate of the room that the store has for all archives, in bytes.
 func (l *Ledger) SetStoreCapacity(bytes int64) { l.capacity.Store(bytes) }
 
-// SealedBytes is all that tenants are charged for, except the records that are yet to be sealed.
-func (l *Ledger) SealedBytes() int64 {
-	return view(l, func(s *rules.State) int64 { return s.Storage.SealedBytes() })
-}
-
-// view and view2 look at the state as this coordinator has it now.
-func view[T any](l *Ledger, look func(*rules.State) T) (result T) {
-	l.mirror.View(func(s *rules.State) { result = look(s) })
-	return result
-}
-
-func view2[A, B any](l *Ledger, look func(*rules.State) (A, B)) (a A, b B) {
-	l.mirror.View(func(s *rules.State) { a, b = look(s) })
-	return a, b
-}
-
-// read is a linearizable view.
-func read[T any](ctx context.Context, l *Ledger, look func(*rules.State) (T, error)) (T, error) {
-	if err := l.Sync(ctx); err != nil {
-		return *new(T), err
-	}
-	return view2(l, look)
-}
-
-// update makes a decision and writes it. It may call decide more than once: see kv.Mirror.Update.
-func (l *Ledger) update(ctx context.Context, lane *kv.Lane, decide func(*rules.State, *rules.Tx) error) error {
-	return l.try(ctx, lane, math.MaxInt, decide)
-}
-
 // Stats are figures for monitoring.
 type Stats struct {
 	rules.Totals
@@ -276,7 +247,7 @@ type Stats struct {
 // Stats returns the figures as this coordinator has them now.
 func (l *Ledger) Stats() Stats {
 	return Stats{
-		Totals:  view(l, func(s *rules.State) rules.Totals { return s.Totals(time.Now()) }),
+		Totals:  View(l, func(s *rules.State) rules.Totals { return s.Totals(time.Now()) }),
 		Lanes:   map[string]kv.LaneStats{"renewals": l.renewals.Stats(), "commits": l.commits.Stats(), "control": l.control.Stats()},
 		Expired: l.expired.Load(), Rejected: l.rejected.Load(), Refused: l.refused.Load(),
 	}
@@ -294,7 +265,7 @@ func (l *Ledger) Running() []Progress {
 	const page = 200
 	var pages [][]Progress
 	for before := ""; ; before = pages[0][0].Crawl {
-		pages = slices.Insert(pages, 0, view(l, func(s *rules.State) []Progress { return s.Crawls.Running(page, before) }))
+		pages = slices.Insert(pages, 0, View(l, func(s *rules.State) []Progress { return s.Crawls.Running(page, before) }))
 		if len(pages[0]) < page {
 			return slices.Concat(pages...)
 		}

@@ -4,20 +4,13 @@ package ledger
 // as far back as the last snapshot. So garbage is deleted only once a snapshot has the change that made it garbage.
 
 import (
-	"time"
-
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
 
 // Mark stands for all that this coordinator knows now.
 func (l *Ledger) Mark() rules.Mark {
-	mark, _ := view2(l, func(s *rules.State) (rules.Mark, time.Time) { return s.Backup.LastChange() })
+	mark, _ := View2(l, (*rules.Backup).LastChange)
 	return mark
-}
-
-// IsFirm is rules.State.IsFirm.
-func (l *Ledger) IsFirm(mark rules.Mark) bool {
-	return view(l, func(s *rules.State) bool { return s.Backup.IsFirm(mark) })
 }
 
 // A Probation holds garbage back, for one term. Its zero value is ready, and is not safe for concurrent use.
@@ -31,7 +24,7 @@ func (p *Probation) Passed(l *Ledger, garbage []string) map[string]bool {
 		if !known {
 			mark = now
 		}
-		if found[name] = mark; l.IsFirm(mark) {
+		if found[name] = mark; Ask(l, (*rules.Backup).IsFirm, mark) {
 			passed[name] = true
 		}
 	}

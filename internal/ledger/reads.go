@@ -7,9 +7,9 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
 
-// A Read tells whether an answer shows a user's change that the store lacks. It is begun before the answer is put
+// A PendingRead tells whether an answer shows a user's change that the store lacks. It is begun before the answer is put
 // together and confirmed afterwards, so that it covers every change that the answer can show.
-type Read struct {
+type PendingRead struct {
 	ledger *Ledger
 	shown  rules.Shown
 	before rules.Mark
@@ -17,20 +17,20 @@ type Read struct {
 }
 
 // BeginRead takes what the answer will show.
-func BeginRead(l *Ledger, shown rules.Shown) Read {
-	r := Read{ledger: l, shown: shown, began: time.Now()}
+func BeginRead(l *Ledger, shown rules.Shown) PendingRead {
+	r := PendingRead{ledger: l, shown: shown, began: time.Now()}
 	r.before = r.lastUnconfirmed()
 	return r
 }
 
-func (r Read) lastUnconfirmed() rules.Mark {
-	return view(r.ledger, func(s *rules.State) rules.Mark { return s.Backup.LastUnconfirmed(r.shown) })
+func (r PendingRead) lastUnconfirmed() rules.Mark {
+	return Ask(r.ledger, (*rules.Backup).LastUnconfirmed, r.shown)
 }
 
 // Confirm returns nil once the store has every change that the answer shows. It waits as Ledger.Confirm does, but even
 // for a store that is merely slow only until confirmTimeout after the read began. It calls beforeWaiting first.
 // It fails with ErrBootstrapped if the answer may come from a ledger that has since been restored.
-func (r Read) Confirm(ctx context.Context, beforeWaiting func()) error {
+func (r PendingRead) Confirm(ctx context.Context, beforeWaiting func()) error {
 	change := r.lastUnconfirmed()
 	if change.Group != r.before.Group {
 		return ErrBootstrapped

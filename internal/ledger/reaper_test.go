@@ -8,11 +8,14 @@ import (
 
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/timing"
 )
 
-func (c *cluster) workers() []ledger.Worker { return must(c.ledgers[2].Cluster(c.ctx)).Workers }
+func (c *cluster) workers() []ledger.Worker {
+	return must(ledger.Read(c.ctx, c.ledgers[2], func(s *rules.State) (ledger.Cluster, error) { return s.Workers.Cluster(), nil })).Workers
+}
 
 // outlastGrace waits until the first leader's clocks run.
 func outlastGrace() { time.Sleep(2 * time.Second) }
@@ -165,7 +168,7 @@ func TestDeposedLeaderWritesNothing(t *testing.T) {
 		w, old := c.join("w1"), c.term
 		c.clients[0].SetFaults(ledgertest.Faults{WatchDelay: 400 * time.Millisecond})
 		c.lead(1)
-		if err := old.Bar(c.ctx, w.id, true); !errors.Is(err, ledger.ErrDeposed) || c.workers()[0].Barred {
+		if err := old.Update(c.ctx, func(s *rules.State, tx *rules.Tx) { s.Workers.Bar(tx, w.id, true) }); !errors.Is(err, ledger.ErrDeposed) || c.workers()[0].Barred {
 			c.Errorf("got %v", err)
 		}
 		if reply := must(c.ledgers[0].Renew(c.ctx, renewal("w2", true))); reply.LeaderEpoch != c.term.Epoch || reply.LeaderAddress != "coordinator1" {
@@ -251,7 +254,7 @@ func TestUnfitWorkersGetNoCrawls(t *testing.T) {
 		c.join("silent").kill()
 		c.join("fit")
 		c.join("barred")
-		check(c.term.Bar(c.ctx, "barred", true))
+		check(c.term.Update(c.ctx, func(s *rules.State, tx *rules.Tx) { s.Workers.Bar(tx, "barred", true) }))
 		time.Sleep(1100 * time.Millisecond)
 		draining, restarted := renewal("draining", true), renewal("again", true)
 		draining.Lease.Draining, restarted.Lease.Name, restarted.Lease.Draining = true, "replaced", true

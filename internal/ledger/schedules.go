@@ -25,14 +25,14 @@ const runsPerSecond, runBurst = 25, 20_000
 func (l *Ledger) CreateSchedule(ctx context.Context, tenant string, spec crawl.Spec, list, key string, record *wire.ScheduleRecord, first time.Time) (Schedule, error) {
 	s := rules.Submission{ID: newID(), Tenant: tenant, Spec: l.cipher.EncryptSpec(spec), SeedList: list, Request: requestDigest("schedule/"+tenant, key)}
 	var id string
-	err := l.update(ctx, l.control, func(state *rules.State, t *rules.Tx) (err error) {
+	err := l.Update(ctx, func(state *rules.State, t *rules.Tx) (err error) {
 		id, err = state.Schedules.Create(t, s, record, first)
 		return err
 	})
 	if err != nil {
 		return Schedule{}, err
 	}
-	return view2(l, func(s *rules.State) (Schedule, error) { return s.Schedules.Get(id) })
+	return Ask2(l, (*rules.Schedules).Get, id)
 }
 
 // ScheduleOfKey is CrawlOfKey for CreateSchedule.
@@ -44,12 +44,12 @@ func scheduleChange(id, key string) string { return requestDigest("schedule-chan
 
 // HasScheduleChange reports whether a change with an idempotency key has been made.
 func (l *Ledger) HasScheduleChange(id, key string) bool {
-	return view(l, func(s *rules.State) bool { return s.Requests.MadeBy(scheduleChange(id, key)) != "" })
+	return View(l, func(s *rules.State) bool { return s.Requests.MadeBy(scheduleChange(id, key)) != "" })
 }
 
-// EditSchedule is rules.Tx.EditSchedule. It may call edit more than once, with the spec's secrets decrypted.
+// EditSchedule is rules.Schedules.Edit. It may call edit more than once, with the spec's secrets decrypted.
 func (l *Ledger) EditSchedule(ctx context.Context, id, key string, edit rules.ScheduleEdit) (Schedule, error) {
-	err := l.update(ctx, l.control, func(state *rules.State, t *rules.Tx) error {
+	err := l.Update(ctx, func(state *rules.State, t *rules.Tx) error {
 		return state.Schedules.Edit(t, id, scheduleChange(id, key), func(record *wire.ScheduleRecord, spec crawl.Spec) (*rules.Submission, time.Time, error) {
 			s, first, err := edit(record, l.cipher.DecryptSpec(spec))
 			if s != nil {
@@ -61,17 +61,7 @@ func (l *Ledger) EditSchedule(ctx context.Context, id, key string, edit rules.Sc
 	if err != nil {
 		return Schedule{}, err
 	}
-	return view2(l, func(s *rules.State) (Schedule, error) { return s.Schedules.Get(id) })
-}
-
-// Schedule returns a schedule of any tenant.
-func (l *Ledger) Schedule(ctx context.Context, id string) (Schedule, error) {
-	return read(ctx, l, func(s *rules.State) (Schedule, error) { return s.Schedules.Get(id) })
-}
-
-// Schedules returns the newest that match, and one more than the query's limit if there is one.
-func (l *Ledger) Schedules(ctx context.Context, query Query) ([]Schedule, error) {
-	return read(ctx, l, func(s *rules.State) ([]Schedule, error) { return s.Schedules.List(query), nil })
+	return Ask2(l, (*rules.Schedules).Get, id)
 }
 
 // PruningSchedules returns those whose runs are deleted at some age, and none while the clock is in doubt.
@@ -79,15 +69,7 @@ func (l *Ledger) PruningSchedules() []Schedule {
 	if l.doubtsClock() {
 		return nil
 	}
-	return view(l, func(s *rules.State) []rules.Schedule { return s.Schedules.Pruning() })
-}
-
-// DeleteSchedule makes no further runs of a schedule.
-func (l *Ledger) DeleteSchedule(ctx context.Context, id string) error {
-	return l.update(ctx, l.control, func(s *rules.State, t *rules.Tx) error {
-		s.Schedules.Delete(t, id)
-		return nil
-	})
+	return View(l, (*rules.Schedules).Pruning)
 }
 
 // makeRuns makes the runs that are due. Each is followed by the first that is still to
@@ -101,11 +83,11 @@ func (term *Term) makeRuns(ctx context.Context) error {
 	paces := &wait.Paces{PerSecond: runsPerSecond, Burst: runBurst}
 	allow := func(tenant string) bool { return paces.Of(tenant).Allow() }
 	for began := time.Now(); wait.Sleep(ctx, time.Until(began.Add(runInterval))); {
-		if began = time.Now(); term.ledger.doubtsClock() {
+		if began = time.Now(); term.Ledger.doubtsClock() {
 			continue
 		}
-		now := term.ledger.AgreedTime()
-		due := view(term.ledger, func(s *rules.State) []Schedule { return s.Schedules.Due(now, allow) })
+		now := term.Ledger.AgreedTime()
+		due := View(term.Ledger, func(s *rules.State) []Schedule { return s.Schedules.Due(now, allow) })
 		if len(due) == 0 {
 			continue
 		}
@@ -132,6 +114,6 @@ func (term *Term) nextRun(s Schedule, after time.Time) time.Time {
 			return next
 		}
 	}
-	term.ledger.log.Error("cannot tell when a schedule is next due, so it is run again in a day", "schedule", s.ID, "error", err)
+	term.Ledger.log.Error("cannot tell when a schedule is next due, so it is run again in a day", "schedule", s.ID, "error", err)
 	return after.AddDate(0, 0, 1)
 }

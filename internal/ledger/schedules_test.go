@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -45,7 +47,7 @@ func TestSchedulesThatAreAlwaysDueArePacedAndDelayNoOtherTenant(t *testing.T) {
 		}
 		id := schedule("neighbour")
 		time.Sleep(time.Second)
-		if got := must(c.ledgers[0].Schedule(c.ctx, id)).Runs; got.Outcome != "made" {
+		if got := must(ledger.Read(c.ctx, c.ledgers[0], func(s *rules.State) (ledger.Schedule, error) { return s.Schedules.Get(id) })).Runs; got.Outcome != "made" {
 			t.Errorf("the neighbour's run: %v", got)
 		}
 	})

@@ -15,12 +15,12 @@ func (l *Ledger) Cipher() Cipher { return l.cipher }
 // Reencrypt puts all the ledger's secrets under a cipher's present key, and waits until the backup has
 // that. It returns how many it cannot decrypt, which it leaves as they are.
 func (term *Term) Reencrypt(ctx context.Context, c Cipher) (locked int, _ error) {
-	before := view(term.ledger, func(s *rules.State) []string { return s.Secrets.ReadKeys() })
-	if err := term.ledger.renewKeyring(ctx, c); err != nil {
+	before := View(term.Ledger, (*rules.Secrets).ReadKeys)
+	if err := term.Ledger.renewKeyring(ctx, c); err != nil {
 		return 0, err
 	}
-	for changed := len(before) > 0 && !slices.Equal(before, view(term.ledger, func(s *rules.State) []string { return s.Secrets.ReadKeys() })); ; changed = true { // A schedule can hand its old secrets to a run meanwhile.
-		all, err := read(ctx, term.ledger, func(s *rules.State) ([]rules.Secret, error) { return s.Secrets.List(), nil })
+	for changed := len(before) > 0 && !slices.Equal(before, View(term.Ledger, (*rules.Secrets).ReadKeys)); ; changed = true { // A schedule can hand its old secrets to a run meanwhile.
+		all, err := Read(ctx, term.Ledger, func(s *rules.State) ([]rules.Secret, error) { return s.Secrets.List(), nil })
 		if err != nil {
 			return 0, err
 		}

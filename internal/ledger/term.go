@@ -35,7 +35,7 @@ const (
 // A Term is one coordinator's time as leader. Its writes fail with ErrDeposed once another has begun.
 type Term struct {
 	rules.Term
-	ledger *Ledger
+	Ledger *Ledger
 
 	eventsAside sync.Map // by webhook: how many the last call of Events passed over
 }
@@ -43,36 +43,32 @@ type Term struct {
 // Lead begins a term, and ends whichever was before it. Workers are told to find the leader at address.
 func (l *Ledger) Lead(ctx context.Context, address string) (*Term, error) {
 	var number int64
-	err := l.update(ctx, l.control, func(s *rules.State, t *rules.Tx) error {
+	err := l.Update(ctx, func(s *rules.State, t *rules.Tx) error {
 		number = s.Workers.Lead(t, address)
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	term, err := view2(l, func(s *rules.State) (rules.Term, error) { return s.Workers.Term(number) })
+	term, err := Ask2(l, (*rules.Workers).Term, number)
 	if err != nil {
 		return nil, err
 	}
-	return &Term{Term: term, ledger: l}, nil
-}
-
-// Leader returns the latest leader that this coordinator knows of, if any.
-func (l *Ledger) Leader() (address string, epoch int64) {
-	return view2(l, func(s *rules.State) (string, int64) { return s.Workers.Leader() })
+	return &Term{Term: term, Ledger: l}, nil
 }
 
 func (term *Term) updateIn(ctx context.Context, lane *kv.Lane, decide func(*rules.State, *rules.Tx)) error {
-	return term.ledger.update(ctx, lane, func(s *rules.State, t *rules.Tx) error { return s.Within(t, term.Term, decide) })
+	return term.Ledger.update(ctx, lane, func(s *rules.State, t *rules.Tx) error { return s.Within(t, term.Term, decide) })
 }
 
-func (term *Term) update(ctx context.Context, decide func(*rules.State, *rules.Tx)) error {
-	return term.updateIn(ctx, term.ledger.control, decide)
+// Update is Ledger.Update for a decision that stands only during the term.
+func (term *Term) Update(ctx context.Context, decide func(*rules.State, *rules.Tx)) error {
+	return term.updateIn(ctx, term.Ledger.control, decide)
 }
 
-// try is update for a decision that is made again later. See Ledger.try.
+// try is Update for a decision that is made again later. See Ledger.try.
 func (term *Term) try(ctx context.Context, tries int, decide func(*rules.State, *rules.Tx)) error {
-	return term.ledger.try(ctx, term.ledger.control, tries, func(s *rules.State, t *rules.Tx) error { return s.Within(t, term.Term, decide) })
+	return term.Ledger.try(ctx, term.Ledger.control, tries, func(s *rules.State, t *rules.Tx) error { return s.Within(t, term.Term, decide) })
 }
 
 // updateSome has decide take the first few of some things, and then of the rest. One that is contended holds up no other.
@@ -130,7 +126,7 @@ func (term *Term) Run(ctx context.Context) error {
 // whenever does some work now, each time that a channel of the state is closed, and again if it fails.
 func (term *Term) whenever(ctx context.Context, cause func(*rules.State) <-chan struct{}, work func(context.Context) error) error {
 	for ctx.Err() == nil {
-		changed := view(term.ledger, cause)
+		changed := View(term.Ledger, cause)
 		err := work(ctx)
 		switch {
 		case errors.Is(err, ErrDeposed):
@@ -149,14 +145,14 @@ func (term *Term) whenever(ctx context.Context, cause func(*rules.State) <-chan 
 
 // startQueued starts one batch of queued crawls. If more are queued, that change has it called again.
 func (term *Term) startQueued(ctx context.Context) error {
-	return updateSome(ctx, term, view(term.ledger, func(s *rules.State) []string { return s.Queue.Next() }), func(s *rules.State, t *rules.Tx, ids []string) int {
+	return updateSome(ctx, term, View(term.Ledger, (*rules.Queue).Next), func(s *rules.State, t *rules.Tx, ids []string) int {
 		s.Admit(t, func(a *rules.Admission) { a.StartThese(ids) })
 		return len(ids)
 	})
 }
 
 func (term *Term) adoptOrphans(ctx context.Context) error {
-	orphans := view(term.ledger, func(s *rules.State) []rules.Orphan { return s.Workers.Orphans() })
+	orphans := View(term.Ledger, (*rules.Workers).Orphans)
 	verdicts := map[*rules.Loss]map[string]*wire.Losses{}
 	for _, orphan := range orphans {
 		if orphan.Loss != nil && verdicts[orphan.Loss] == nil {
@@ -173,7 +169,7 @@ func (term *Term) adoptOrphans(ctx context.Context) error {
 func (term *Term) watchLeases(ctx context.Context) error {
 	var lastPulse, writableSince time.Time
 	for wait.Sleep(ctx, time.Until(lastPulse.Add(rules.PulseInterval))) {
-		err := term.updateIn(ctx, term.ledger.renewals, func(s *rules.State, t *rules.Tx) { s.Workers.Pulse(t) })
+		err := term.updateIn(ctx, term.Ledger.renewals, func(s *rules.State, t *rules.Tx) { s.Workers.Pulse(t) })
 		if err == nil {
 			now := time.Now()
 			if now.Sub(lastPulse) > maxPulseGap && !failpoint.On("outage-as-silence") {
@@ -195,13 +191,13 @@ func (term *Term) watchLeases(ctx context.Context) error {
 // actOnSilence does not read the clock, so a freeze or an outage in its middle is not held against anyone.
 func (term *Term) actOnSilence(ctx context.Context, from, to time.Time) error {
 	var expired []string
-	unbeating := term.ledger.unbeating(ctx, view(term.ledger, func(s *rules.State) []string { return s.Workers.Overdue(from, to) }))
-	if err := term.update(ctx, func(s *rules.State, t *rules.Tx) { expired = s.Workers.ExpireLeases(t, from, to, unbeating) }); err != nil {
+	unbeating := term.Ledger.unbeating(ctx, View(term.Ledger, func(s *rules.State) []string { return s.Workers.Overdue(from, to) }))
+	if err := term.Update(ctx, func(s *rules.State, t *rules.Tx) { expired = s.Workers.ExpireLeases(t, from, to, unbeating) }); err != nil {
 		return err
 	}
 	if len(expired) > 0 {
-		term.ledger.expired.Add(int64(len(expired)))
-		term.ledger.log.Warn("leases expired", "workers", expired)
+		term.Ledger.expired.Add(int64(len(expired)))
+		term.Ledger.log.Warn("leases expired", "workers", expired)
 	}
 	return term.try(ctx, triesAlone, func(s *rules.State, t *rules.Tx) { s.Workers.RescueNewCrawls(t, from, to) })
 }
@@ -216,43 +212,7 @@ func (term *Term) every(ctx context.Context, pause time.Duration, decide func(*r
 	return ctx.Err()
 }
 
-// Bar sets whether a lease is barred from holding partitions. Those that it holds get new holders.
-func (term *Term) Bar(ctx context.Context, lease string, barred bool) error {
-	return term.update(ctx, func(s *rules.State, t *rules.Tx) { s.Workers.Bar(t, lease, barred) })
-}
-
-// Dismiss stops a lease from being renewed, so that it expires like any other.
-func (term *Term) Dismiss(ctx context.Context, lease string) error {
-	return term.update(ctx, func(s *rules.State, t *rules.Tx) { s.Workers.Dismiss(t, lease) })
-}
-
-// HasRenderers reports whether crawls should count on a renderer, even if none is live.
-func (term *Term) HasRenderers() bool {
-	return view(term.ledger, func(s *rules.State) bool { return s.Workers.HasRenderers() })
-}
-
-// SetHasRenderers sets that, for later terms too.
-func (term *Term) SetHasRenderers(ctx context.Context, has bool) error {
-	return term.update(ctx, func(s *rules.State, t *rules.Tx) { s.Workers.SetHasRenderers(t, has) })
-}
-
-// Notes returns what the gates of earlier terms have saved, by name.
-func (term *Term) Notes() map[string]*wire.HostNote {
-	return view(term.ledger, func(s *rules.State) map[string]*wire.HostNote { return s.Hosts.Notes() })
-}
-
 // SaveNotes replaces some of the gate's notes, and deletes those that are nil.
 func (term *Term) SaveNotes(ctx context.Context, notes map[string]*wire.HostNote) error {
 	return updateEach(ctx, term, slices.Collect(maps.Keys(notes)), notesPerTxn, func(s *rules.State, t *rules.Tx, name string) { s.Hosts.SaveNote(t, name, notes[name]) })
-}
-
-// Inherited returns the gate's inventory as the term just before this one left it, if it left any.
-func (term *Term) Inherited() (hosts []uint64, ok bool) {
-	return view2(term.ledger, func(s *rules.State) ([]uint64, bool) { return s.Hosts.Inherited(term.Term) })
-}
-
-// SaveInventory adds a part to this term's inventory, in place of all others if it is fresh.
-// After an error, repeat the call as it was.
-func (term *Term) SaveInventory(ctx context.Context, serial int, hosts []uint64, fresh bool) error {
-	return term.update(ctx, func(s *rules.State, t *rules.Tx) { s.Hosts.SaveInventory(t, term.Term, serial, hosts, fresh) })
 }

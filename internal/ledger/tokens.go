@@ -41,21 +41,11 @@ func hashToken(token string) []byte {
 // Authenticate returns the valid token whose secret this is, or ErrNoToken.
 func (l *Ledger) Authenticate(ctx context.Context, secret string) (*wire.TokenRecord, error) {
 	hash := hashToken(secret)
-	token, err := read(ctx, l, func(s *rules.State) (*wire.TokenRecord, error) { return s.Accounts.Authenticate(hash, time.Now()) })
+	token, err := Read(ctx, l, func(s *rules.State) (*wire.TokenRecord, error) { return s.Accounts.Authenticate(hash, time.Now()) })
 	if err == nil {
 		kv.SkipNextSync(ctx)
 	}
 	return token, err
-}
-
-// Token is rules.State.Token.
-func (l *Ledger) Token(ctx context.Context, tenant, id string) (*wire.TokenRecord, error) {
-	return read(ctx, l, func(s *rules.State) (*wire.TokenRecord, error) { return s.Accounts.Token(tenant, id, time.Now()) })
-}
-
-// Tokens returns a tenant's named tokens, oldest first.
-func (l *Ledger) Tokens(ctx context.Context, tenant string) ([]*wire.TokenRecord, error) {
-	return read(ctx, l, func(s *rules.State) ([]*wire.TokenRecord, error) { return s.Accounts.Tokens(tenant), nil })
 }
 
 // CreateToken gives a named token its id and its secret, of which only a hash is kept. It fails with ErrNoToken if its maker
@@ -71,7 +61,7 @@ func (l *Ledger) CreateToken(ctx context.Context, token, maker *wire.TokenRecord
 	secret = secretOf(token.Id)
 	token.Sha256 = hashToken(secret)
 	var earlier string
-	err = l.update(ctx, l.control, func(s *rules.State, t *rules.Tx) (err error) {
+	err = l.Update(ctx, func(s *rules.State, t *rules.Tx) (err error) {
 		earlier, err = s.Accounts.CreateToken(t, token, maker, requestDigest("token/"+token.Tenant+"/"+maker.GetId(), key))
 		return err
 	})
@@ -79,7 +69,7 @@ func (l *Ledger) CreateToken(ctx context.Context, token, maker *wire.TokenRecord
 		return token, secret, err
 	}
 	secret = secretOf(earlier)
-	made, err = view2(l, func(s *rules.State) (*wire.TokenRecord, error) {
+	made, err = View2(l, func(s *rules.State) (*wire.TokenRecord, error) {
 		return s.Accounts.Authenticate(hashToken(secret), time.Now())
 	})
 	if err != nil {
@@ -88,25 +78,12 @@ func (l *Ledger) CreateToken(ctx context.Context, token, maker *wire.TokenRecord
 	return made, secret, nil
 }
 
-// DeleteToken ends a named token, if the tenant has it.
-func (l *Ledger) DeleteToken(ctx context.Context, tenant, id string) error {
-	return l.update(ctx, l.control, func(s *rules.State, t *rules.Tx) error {
-		s.Accounts.DeleteToken(t, tenant, id)
-		return nil
-	})
-}
-
 // RotateToken gives a tenant a new token, in place of all others.
 func (l *Ledger) RotateToken(ctx context.Context, name string) (string, error) {
 	token := newToken()
-	err := l.update(ctx, l.control, func(s *rules.State, t *rules.Tx) error { return s.Accounts.SetToken(t, name, hashToken(token)) })
+	err := l.Update(ctx, func(s *rules.State, t *rules.Tx) error { return s.Accounts.SetToken(t, name, hashToken(token)) })
 	if _, repeated := callOf(ctx).outcome(); err == nil && repeated {
 		return "", fmt.Errorf("%w: an earlier try has replaced the token, which is shown only once; replace it again, with a new Idempotency-Key", ErrConflict)
 	}
 	return token, err
-}
-
-// RevokeToken leaves a tenant without any token.
-func (l *Ledger) RevokeToken(ctx context.Context, name string) error {
-	return l.update(ctx, l.control, func(s *rules.State, t *rules.Tx) error { return s.Accounts.SetToken(t, name, nil) })
 }

@@ -16,9 +16,16 @@ import (
 
 func TestANamedTokenEndsAtOnceEverywhereAndLeavesNoHeir(t *testing.T) {
 	for way, end := range map[string]func(*cluster, string){
-		"deleted": func(c *cluster, id string) { check(c.ledgers[0].DeleteToken(c.ctx, "library", id)) },
+		"deleted": func(c *cluster, id string) {
+			check(c.ledgers[0].Update(c.ctx, func(s *rules.State, tx *rules.Tx) error {
+				s.Accounts.DeleteToken(tx, "library", id)
+				return nil
+			}))
+		},
 		"rotated": func(c *cluster, _ string) { must(c.ledgers[0].RotateToken(c.ctx, "library")) },
-		"revoked": func(c *cluster, _ string) { check(c.ledgers[0].RevokeToken(c.ctx, "library")) },
+		"revoked": func(c *cluster, _ string) {
+			check(c.ledgers[0].Update(c.ctx, func(s *rules.State, tx *rules.Tx) error { return s.Accounts.SetToken(tx, "library", nil) }))
+		},
 		"expired": func(*cluster, string) { time.Sleep(10 * time.Second) },
 	} {
 		t.Run(way, func(t *testing.T) {
@@ -47,8 +54,12 @@ func TestANamedTokenEndsAtOnceEverywhereAndLeavesNoHeir(t *testing.T) {
 					return heir, err
 				})
 				wantNoToken("the token", func() (*wire.TokenRecord, error) { return c.ledgers[1].Authenticate(c.ctx, secret) })
-				wantNoToken("its links", func() (*wire.TokenRecord, error) { return c.ledgers[1].Token(c.ctx, "library", token.Id) })
-				if all := must(c.ledgers[0].Tokens(c.ctx, "library")); slices.ContainsFunc(all, func(t *wire.TokenRecord) bool { return t.Id != token.Id }) {
+				wantNoToken("its links", func() (*wire.TokenRecord, error) {
+					return ledger.Read(c.ctx, c.ledgers[1], func(s *rules.State) (*wire.TokenRecord, error) {
+						return s.Accounts.Token("library", token.Id, time.Now())
+					})
+				})
+				if all := must(ledger.Read(c.ctx, c.ledgers[0], func(s *rules.State) ([]*wire.TokenRecord, error) { return s.Accounts.Tokens("library"), nil })); slices.ContainsFunc(all, func(t *wire.TokenRecord) bool { return t.Id != token.Id }) {
 					c.Errorf("it has an heir: %v", all)
 				}
 			})
@@ -73,7 +84,7 @@ func TestTokensAreBoundedWhoeverMakesThemAndExpiredOnesMakeRoom(t *testing.T) {
 			})
 		}
 		makers.Wait()
-		if all := must(c.ledgers[0].Tokens(c.ctx, "library")); len(all) != rules.MaxTokens || slices.ContainsFunc(all, func(t *wire.TokenRecord) bool { return t.ExpiresUnixMs != 0 }) {
+		if all := must(ledger.Read(c.ctx, c.ledgers[0], func(s *rules.State) ([]*wire.TokenRecord, error) { return s.Accounts.Tokens("library"), nil })); len(all) != rules.MaxTokens || slices.ContainsFunc(all, func(t *wire.TokenRecord) bool { return t.ExpiresUnixMs != 0 }) {
 			c.Errorf("%d tokens, of which the first is %v", len(all), all[0])
 		}
 	})

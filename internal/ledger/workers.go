@@ -40,13 +40,13 @@ func (l *Ledger) Renew(ctx context.Context, request *wire.RenewRequest) (*wire.R
 	if err != nil {
 		return nil, err
 	}
-	return view(l, func(s *rules.State) *wire.RenewReply { return s.Workers.RenewReply(request, expired, time.Now()) }), nil
+	return View(l, func(s *rules.State) *wire.RenewReply { return s.Workers.RenewReply(request, expired, time.Now()) }), nil
 }
 
 // Leave ends a lease.
 func (l *Ledger) Leave(ctx context.Context, request *wire.LeaveRequest) (*wire.LeaveReply, error) {
 	reply := new(wire.LeaveReply)
-	return reply, l.update(ctx, l.control, func(s *rules.State, t *rules.Tx) error {
+	return reply, l.Update(ctx, func(s *rules.State, t *rules.Tx) error {
 		reply.Refused = s.Workers.Leave(t, request)
 		return nil
 	})
@@ -60,7 +60,7 @@ func (l *Ledger) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.W
 	timeout := time.NewTimer(timing.WatchWait)
 	defer timeout.Stop()
 	for {
-		noNews, changed := view2(l, func(s *rules.State) (*wire.WatchReply, <-chan struct{}) { return s.Workers.NoNews(request) })
+		noNews, changed := Ask2(l, (*rules.Workers).NoNews, request)
 		if noNews == nil {
 			return l.assignments(ctx, request)
 		}
@@ -84,7 +84,7 @@ func (l *Ledger) assignments(ctx context.Context, request *wire.WatchRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	reply, specs := view2(l, func(s *rules.State) (*wire.WatchReply, []crawl.Spec) {
+	reply, specs := View2(l, func(s *rules.State) (*wire.WatchReply, []crawl.Spec) {
 		return s.Workers.Assignments(request, time.Now())
 	})
 	l.holdBackNewCrawls(ctx, reply.Changed)
@@ -97,7 +97,7 @@ func (l *Ledger) assignments(ctx context.Context, request *wire.WatchRequest) (*
 // holdBackNewCrawls waits until the store has the crawls that are about to start, so that no site gets a
 // request of a crawl which a restore would not know. A store that is slow or away holds them up only briefly.
 func (l *Ledger) holdBackNewCrawls(ctx context.Context, assignments []*wire.Assignment) {
-	creation, since := view2(l, func(s *rules.State) (rules.Mark, time.Time) { return s.Backup.LastCreation(assignments) })
+	creation, since := Ask2(l, (*rules.Backup).LastCreation, assignments)
 	l.backedUpBy(ctx, creation, since.Add(startPatience))
 }
 
@@ -161,60 +161,22 @@ func (l *Ledger) commitPart(ctx context.Context, request *wire.CommitRequest, re
 	})
 }
 
-// Seal adds a file to a crawl's archive: see rules.Tx.Seal.
+// Seal adds a file to a crawl's archive: see rules.Storage.Seal.
 func (l *Ledger) Seal(ctx context.Context, request *wire.SealRequest) (*wire.SealReply, error) {
 	reply := new(wire.SealReply)
-	return reply, l.update(ctx, l.control, func(s *rules.State, t *rules.Tx) (err error) {
+	return reply, l.Update(ctx, func(s *rules.State, t *rules.Tx) (err error) {
 		reply.Useless, err = s.Storage.Seal(t, request)
 		return err
-	})
-}
-
-// Settle replaces the log of a partition that nobody holds by a copy.
-func (l *Ledger) Settle(ctx context.Context, request *wire.SettleRequest) error {
-	return l.update(ctx, l.control, func(s *rules.State, t *rules.Tx) error {
-		s.Storage.Settle(t, request)
-		return nil
 	})
 }
 
 // Accuse notes that the evidence of a worker's death points at some crawls.
 func (l *Ledger) Accuse(ctx context.Context, request *wire.AccuseRequest) (err error) {
 	for done := false; !done && err == nil; {
-		err = l.update(ctx, l.control, func(s *rules.State, t *rules.Tx) error {
+		err = l.Update(ctx, func(s *rules.State, t *rules.Tx) error {
 			done = s.Workers.Accuse(t, request)
 			return nil
 		})
 	}
 	return err
-}
-
-// Leases returns all leases, and a channel that is closed when they change.
-func (l *Ledger) Leases() (leases []*wire.LeaseRecord, changed <-chan struct{}) {
-	return view2(l, func(s *rules.State) ([]*wire.LeaseRecord, <-chan struct{}) { return s.Workers.Leases() })
-}
-
-// HeldBySilent counts the partitions of workers that have probably died.
-func (l *Ledger) HeldBySilent() int {
-	return view(l, func(s *rules.State) int { return s.Workers.HeldBySilent(time.Now()) })
-}
-
-// LeasesNotBackedUp returns those that the store has yet to hold. A change is one of Leases.
-func (l *Ledger) LeasesNotBackedUp() map[string]bool {
-	return view(l, func(s *rules.State) map[string]bool { return s.Workers.LeasesNotBackedUp() })
-}
-
-// Reloaded returns when this coordinator read a ledger that had been bootstrapped again, or zero.
-func (l *Ledger) Reloaded() time.Time {
-	return view(l, func(s *rules.State) time.Time { return s.Workers.Reloaded() })
-}
-
-// LastLeave returns a time no earlier than the end of any lease, or zero if none has ended for hours.
-func (l *Ledger) LastLeave() time.Time {
-	return view(l, func(s *rules.State) time.Time { return s.Workers.LastLeave() })
-}
-
-// FrozenUntil is as in rules.State.
-func (l *Ledger) FrozenUntil(crawl string) time.Time {
-	return view(l, func(s *rules.State) time.Time { return s.Crawls.FrozenUntil(crawl) })
 }

@@ -88,14 +88,14 @@ func (c Catalog) indexOf(root *wire.Catalog) index {
 // withIndex calls read with the latest index. It does so again if a node was missing because it has been replaced meanwhile.
 func (c Catalog) withIndex(ctx context.Context, read func(index, *wire.Catalog) error) error {
 	for {
-		root := c.Ledger.Catalog()
+		root := ledger.View(c.Ledger, (*rules.Catalog).Root)
 		err := read(c.indexOf(root), root)
 		if !pack.IsDamage(err) {
 			return err
 		}
 		if failure := c.Ledger.Sync(ctx); failure != nil {
 			return failure
-		} else if c.Ledger.Catalog().GetVersion() == root.GetVersion() {
+		} else if ledger.View(c.Ledger, (*rules.Catalog).Root).GetVersion() == root.GetVersion() {
 			return err
 		}
 	}
@@ -182,7 +182,7 @@ func (c Catalog) CrawlOf(ctx context.Context, tenant, id string) (ledger.Crawl, 
 // Remaining is CrawlOf, but also finds what is left of a pruned run.
 func (c Catalog) Remaining(ctx context.Context, tenant, id string) (ledger.Crawl, error) {
 	found, err := c.Needed(ctx, tenant, id)
-	if c.Ledger.IsDiscarded(id) {
+	if ledger.Ask(c.Ledger, (*rules.Catalog).IsDiscarded, id) {
 		return ledger.Crawl{}, ledger.ErrNoCrawl
 	}
 	return found, err
@@ -191,7 +191,7 @@ func (c Catalog) Remaining(ctx context.Context, tenant, id string) (ledger.Crawl
 // Filed is CrawlOf for a crawl whose files a list has. The operator's list has those of every crawl that is still kept.
 func (c Catalog) Filed(ctx context.Context, tenant, id string) (ledger.Crawl, error) {
 	found, err := c.Needed(ctx, tenant, id)
-	if c.Ledger.HidesFiles(tenant, id) {
+	if ledger.View(c.Ledger, func(s *rules.State) bool { return s.Catalog.HidesFiles(tenant, id) }) {
 		return ledger.Crawl{}, ledger.ErrNoCrawl
 	}
 	return found, err
@@ -212,7 +212,7 @@ func (c Catalog) Needed(ctx context.Context, tenant, id string) (ledger.Crawl, e
 		}
 		if found.Relabelled = absent.Relabelled; err == nil {
 			found.Kept = cmp.Or(absent.Kept, found.Kept)
-			found = c.Ledger.Labelled(found, absent.Label)
+			found = ledger.View(c.Ledger, func(s *rules.State) ledger.Crawl { return s.Collections.Labelled(found, absent.Label) })
 		}
 	}
 	if err == nil && tenant != "" && found.Record.Tenant != tenant {
@@ -224,7 +224,7 @@ func (c Catalog) Needed(ctx context.Context, tenant, id string) (ledger.Crawl, e
 // readRetired returns what the store has of a crawl. The tenant matters only if that is damaged.
 func (c Catalog) readRetired(ctx context.Context, tenant, id string) (ledger.Crawl, error) {
 	for {
-		root := c.Ledger.Catalog()
+		root := ledger.View(c.Ledger, (*rules.Catalog).Root)
 		entries, records, err := c.stored(ctx, []string{id}, nil)
 		switch e := entries[id]; {
 		case err != nil:
@@ -243,9 +243,9 @@ func (c Catalog) readRetired(ctx context.Context, tenant, id string) (ledger.Cra
 		// It may have been moved or deleted meanwhile.
 		if failure := c.Ledger.Sync(ctx); failure != nil {
 			return ledger.Crawl{}, failure
-		} else if c.Ledger.IsDeleted(id) {
+		} else if ledger.Ask(c.Ledger, (*rules.Catalog).IsDeleted, id) {
 			return ledger.Crawl{}, ledger.ErrNoCrawl
-		} else if c.Ledger.Catalog().GetVersion() == root.GetVersion() {
+		} else if ledger.View(c.Ledger, (*rules.Catalog).Root).GetVersion() == root.GetVersion() {
 			return ledger.Crawl{}, err
 		}
 	}

@@ -56,7 +56,7 @@ func (c Catalog) Delete(ctx context.Context, doomed ledger.Crawl) error {
 // Discard has a crawl that is deleted already stop waiting for damage to be mended.
 func (c Catalog) Discard(ctx context.Context, id string) error {
 	defer c.settleAround(ledger.Crawl{ID: id})
-	return c.Ledger.AskToDiscard(ctx, id)
+	return c.Ledger.Update(ctx, func(s *rules.State, t *rules.Tx) error { s.Catalog.AskToDiscard(t, id); return nil })
 }
 
 // Prune is Delete for a run that is older than its schedule keeps them.
@@ -65,7 +65,7 @@ func (c Catalog) Prune(ctx context.Context, run ledger.Crawl) error {
 }
 
 func (c Catalog) delete(ctx context.Context, doomed ledger.Crawl, forget func(context.Context, ledger.Crawl, func() error) error) error {
-	if doomed.Record.Schedule != "" && doomed.Spec.Base() != "" && !c.Ledger.HasCrawl(doomed.ID) { // Its schedule may go back to that.
+	if doomed.Record.Schedule != "" && doomed.Spec.Base() != "" && !ledger.Ask(c.Ledger, (*rules.Crawls).Has, doomed.ID) { // Its schedule may go back to that.
 		entries, _, err := c.stored(ctx, []string{doomed.ID}, nil)
 		if err != nil {
 			return err
@@ -80,7 +80,7 @@ func (c Catalog) delete(ctx context.Context, doomed ledger.Crawl, forget func(co
 
 // DeleteDamaged is Delete for a crawl of which CrawlOf says that it is damaged. It belongs to one of the tenants.
 func (c Catalog) DeleteDamaged(ctx context.Context, id string, tenants []string, discard bool) error {
-	relabelled := c.Ledger.Catalog().GetRelabelled()
+	relabelled := ledger.View(c.Ledger, (*rules.Catalog).Root).GetRelabelled()
 	entries, _, err := c.stored(ctx, []string{id}, nil)
 	e := entries[id]
 	if err == nil && e == nil {
@@ -126,7 +126,9 @@ func (c Catalog) checkLast(ctx context.Context, id string) error {
 			children, err := x.idsUnder(ctx, childrenPrefix(ids[0]))
 			if err != nil {
 				return err
-			} else if slices.ContainsFunc(children, func(child string) bool { return !c.Ledger.IsDeleted(child) }) {
+			} else if slices.ContainsFunc(children, func(child string) bool {
+				return !ledger.Ask(c.Ledger, (*rules.Catalog).IsDeleted, child)
+			}) {
 				return errFollowed
 			}
 			ids = append(ids, children...)
@@ -145,7 +147,7 @@ func (c Catalog) Examine(ctx context.Context, kept ledger.Kept, id string, index
 	if err := c.checkNoneVanished(ctx, kept.Idle[id].Tenant); err != nil {
 		return nil, err
 	}
-	if err := c.checkLast(ctx, id); !errors.Is(err, errFollowed) && !kept.Idle[id].Member.GetPruned() && len(c.Ledger.ReferencesTo(id)) == 0 {
+	if err := c.checkLast(ctx, id); !errors.Is(err, errFollowed) && !kept.Idle[id].Member.GetPruned() && len(ledger.Ask(c.Ledger, (*rules.Collections).ReferencesTo, id)) == 0 {
 		return x.remains, err
 	}
 	parents := map[string]string{}
@@ -171,7 +173,7 @@ func (c Catalog) Examine(ctx context.Context, kept ledger.Kept, id string, index
 		hasChildren[parent] = true
 	}
 	for _, id := range slices.Backward(idle) { // Each may need those before it.
-		if err == nil && !c.Ledger.IsDeleted(id) {
+		if err == nil && !ledger.Ask(c.Ledger, (*rules.Catalog).IsDeleted, id) {
 			err = x.keepForCollection(ctx, id, followed[id], hasChildren[id])
 		}
 		if followed[id] || x.remains[id] != nil && x.remains[id].Listed != nil {
@@ -205,7 +207,7 @@ func (e *Editor) Thin(ctx context.Context, all []Thinning) error {
 			}
 			id, same := t.Crawl.ID, func(a, b *wire.SealedFile) bool { return proto.Equal(a, b) }
 			now, err := e.Needed(ctx, "", id)
-			if errors.Is(err, ledger.ErrNoCrawl) || err == nil && (e.Ledger.HasCrawl(id) || !slices.EqualFunc(now.Files, t.Crawl.Files, same)) {
+			if errors.Is(err, ledger.ErrNoCrawl) || err == nil && (ledger.Ask(e.Ledger, (*rules.Crawls).Has, id) || !slices.EqualFunc(now.Files, t.Crawl.Files, same)) {
 				continue
 			} else if err = errors.Join(err, c.load(ctx, id)); err != nil {
 				return err
@@ -288,7 +290,7 @@ func (c Catalog) surroundings(ctx context.Context, kept ledger.Kept, id string, 
 		}
 		idle, ids = append(idle, ids[0]), append(ids, children...)
 	}
-	if kept.Catalog.GetOld() != wire.OldRecords_OLD_GONE && c.Ledger.Catalog().GetVersion() != kept.Catalog.GetVersion() {
+	if kept.Catalog.GetOld() != wire.OldRecords_OLD_GONE && ledger.View(c.Ledger, (*rules.Catalog).Root).GetVersion() != kept.Catalog.GetVersion() {
 		return nil, nil, errors.New("old records have moved meanwhile")
 	}
 	return idle, counting, nil

@@ -78,7 +78,7 @@ func (c *change) put(ctx context.Context, crawls []ledger.Crawl) error {
 		if old := c.after[ids[i]]; old != nil {
 			entries[i].Parent = old.Parent
 		}
-		if c.after[ids[i]] = entries[i]; c.Ledger.IsKept(ids[i]) || entries[i].Kept != nil {
+		if c.after[ids[i]] = entries[i]; ledger.Ask(c.Ledger, (*rules.Catalog).IsKept, ids[i]) || entries[i].Kept != nil {
 			c.hide(ids[i])
 		}
 		err = c.putRecord(crawls[i])
@@ -103,10 +103,10 @@ func (c *change) hide(id string) {
 		Tenant: e.Tenant, Segment: e.Segment, RecordBytes: e.RecordBytes, Charged: e.Charged, Parent: e.Parent, Needs: e.Needs, Collection: e.Collection, Hidden: true,
 		StartedUnix: e.StartedUnix, Files: e.Files, Unlisted: e.Unlisted || e.Hidden && len(e.Files) == 0, // until its record has been read
 	}
-	if !c.Ledger.IsKept(id) {
+	if !ledger.Ask(c.Ledger, (*rules.Catalog).IsKept, id) {
 		left.Kept = e.Kept
 	}
-	if left.Discarded = left.Kept == nil && !c.Ledger.IsPruned(id); !left.Discarded {
+	if left.Discarded = left.Kept == nil && !ledger.Ask(c.Ledger, (*rules.Catalog).IsPruned, id); !left.Discarded {
 		left.Name = e.Name
 	}
 	c.after[id], c.applied.Filed[id] = left, !left.Discarded
@@ -116,7 +116,7 @@ func (c *change) hide(id string) {
 func (c *change) putRecord(found ledger.Crawl) error {
 	e, spec := c.after[found.ID], c.Ledger.Cipher().EncryptSpec(found.Spec)
 	if e.Hidden {
-		if found.IsSignedIn() && !c.Ledger.WasSignedIn(found.ID) { // Its record could not be read when it was deleted.
+		if found.IsSignedIn() && !ledger.Ask(c.Ledger, (*rules.Catalog).WasSignedIn, found.ID) { // Its record could not be read when it was deleted.
 			c.applied.SignedIn = append(c.applied.SignedIn, found.ID)
 		}
 		spec.Metadata, spec.Headers, spec.Session, spec.InClear, spec.Encrypted = nil, nil, nil, nil, ""

@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/coordinator/catalog/tree"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -62,7 +63,7 @@ func (e *Editor) edit(ctx context.Context, do func(*change) error) error {
 	if err := errors.Join(e.CheckStore(ctx), e.Ledger.Sync(ctx)); err != nil {
 		return err
 	}
-	c := e.newChange(e.Ledger.Catalog(), e.Shape)
+	c := e.newChange(ledger.View(e.Ledger, (*rules.Catalog).Root), e.Shape)
 	c.next.Garbage = slices.DeleteFunc(c.next.Garbage, func(r *wire.Replaced) bool { return e.cleaned[r.Lists[0]] })
 	if err := do(c); err != nil {
 		return err
@@ -89,17 +90,19 @@ func (e *Editor) Add(ctx context.Context, retired []*wire.RetiredCrawl) error {
 				return err
 			}
 		}
-		return c.put(ctx, slices.DeleteFunc(crawls, func(found ledger.Crawl) bool { return e.Ledger.IsDeleted(found.ID) }))
+		return c.put(ctx, slices.DeleteFunc(crawls, func(found ledger.Crawl) bool {
+			return ledger.Ask(e.Ledger, (*rules.Catalog).IsDeleted, found.ID)
+		}))
 	})
 }
 
 // ApplyDeletions takes some of the crawls that have been deleted out of the catalog, or hides them if they are kept.
 func (e *Editor) ApplyDeletions(ctx context.Context) error {
-	_, ids := e.Ledger.UnappliedDeletions()
+	_, ids := ledger.View2(e.Ledger, (*rules.Catalog).UnappliedDeletions)
 	if ids = ids[:min(len(ids), deletedAtOnce)]; len(ids) == 0 {
 		return nil
 	}
-	erased := e.Ledger.Deletions()
+	erased := ledger.View(e.Ledger, (*rules.Catalog).Deletions)
 	return e.edit(ctx, func(c *change) error {
 		var hidden []string
 		err := errors.Join(e.AwaitBackup(ctx), c.load(ctx, ids...))
@@ -109,7 +112,7 @@ func (e *Editor) ApplyDeletions(ctx context.Context) error {
 				c.applied.Removed, err = append(c.applied.Removed, id), c.remove(ctx, id)
 				continue
 			}
-			c.applied.Filed[id] = e.Ledger.IsPruned(id)
+			c.applied.Filed[id] = ledger.Ask(e.Ledger, (*rules.Catalog).IsPruned, id)
 			if c.applied.Hidden = append(c.applied.Hidden, id); c.after[id] != nil {
 				c.hide(id)
 				hidden = append(hidden, id)
@@ -128,7 +131,7 @@ func (e *Editor) ApplyDeletions(ctx context.Context) error {
 // Reencrypt puts the secrets of the next crawls after one under the present key. It returns where to go
 // on, or "" at the end, and how many secrets no key opens.
 func (e *Editor) Reencrypt(ctx context.Context, after string) (next string, locked int, _ error) {
-	x, r, secret := e.indexOf(e.Ledger.Catalog()), tree.Prefixed(entriesPrefix), tree.Tagged(secretTag)
+	x, r, secret := e.indexOf(ledger.View(e.Ledger, (*rules.Catalog).Root)), tree.Prefixed(entriesPrefix), tree.Tagged(secretTag)
 	r.From += after + "\x00"
 	var ids, stale []string
 	for row, err := range x.Scan(ctx, r, secret) {
@@ -167,7 +170,7 @@ func (e *Editor) Reencrypt(ctx context.Context, after string) (next string, lock
 
 // Tidy deletes what changes have replaced, and moves rows on to the larger trees.
 func (e *Editor) Tidy(ctx context.Context) error {
-	root, cleaned := e.Ledger.Catalog(), map[string]bool{}
+	root, cleaned := ledger.View(e.Ledger, (*rules.Catalog).Root), map[string]bool{}
 	var lists []string
 	for _, r := range root.GetGarbage() {
 		lists = append(lists, r.Lists[0])
@@ -190,7 +193,7 @@ func (e *Editor) Tidy(ctx context.Context) error {
 		}
 		cleaned[r.Lists[0]] = true
 	}
-	for spills := 0; spills < 8 && e.Shape.Overflows(e.Ledger.Catalog().GetIndex()); spills++ {
+	for spills := 0; spills < 8 && e.Shape.Overflows(ledger.View(e.Ledger, (*rules.Catalog).Root).GetIndex()); spills++ {
 		if err := e.edit(ctx, func(*change) error { return nil }); err != nil {
 			return err
 		}
@@ -233,7 +236,7 @@ type Checker struct {
 // Check looks at the objects that are new since its last call, and at some of the older ones.
 func (k *Checker) Check(ctx context.Context, older int) error {
 	const recentVersions, newer = 50, 20_000
-	root := k.Ledger.Catalog()
+	root := ledger.View(k.Ledger, (*rules.Catalog).Root)
 	if root == nil || older == 0 && root.Version == k.version {
 		return nil
 	}

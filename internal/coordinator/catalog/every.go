@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/coordinator/catalog/tree"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -17,10 +18,10 @@ func IsRecordDamaged(err error) bool { return errors.Is(err, errRecordDamaged) }
 func (c Catalog) Every(ctx context.Context, from string, n int) (page Page, _ error) {
 	if err := c.Ledger.Sync(ctx); err != nil {
 		return page, err
-	} else if c.Ledger.HasRetired() && c.Ledger.Catalog().GetOld() == wire.OldRecords_OLD_MOVING {
+	} else if ledger.View(c.Ledger, (*rules.Catalog).HasRetired) && ledger.View(c.Ledger, (*rules.Catalog).Root).GetOld() == wire.OldRecords_OLD_MOVING {
 		return page, errors.New("the records of an earlier format have yet to be moved")
 	}
-	ids := c.Ledger.IDsFrom(from, n+1) // first, since a crawl is in the catalog before it leaves the ledger
+	ids := ledger.View(c.Ledger, func(s *rules.State) []string { return s.Crawls.IDsFrom(from, n+1) }) // first, since a crawl is in the catalog before it leaves the ledger
 	err := c.withIndex(ctx, func(x index, _ *wire.Catalog) error {
 		found := 0
 		for row, err := range x.Scan(ctx, tree.Range{From: entriesPrefix + from, Before: tree.Prefixed(entriesPrefix).Before}, nil) {
@@ -48,7 +49,7 @@ func (c Catalog) all(ctx context.Context, ids []string) (crawls []ledger.Crawl, 
 	for _, id := range ids {
 		if found, ok := c.Ledger.CachedCrawl(id); ok {
 			held[id] = found
-		} else if !c.Ledger.IsDeleted(id) {
+		} else if !ledger.Ask(c.Ledger, (*rules.Catalog).IsDeleted, id) {
 			retired = append(retired, id)
 		}
 	}

@@ -24,14 +24,17 @@ const settlePatience = time.Second
 func (c Catalog) SettleExternalSource(ctx context.Context, id string, read *wire.ExternalSource) error {
 	found, unread := c.Needed(ctx, "", id)
 	if errors.Is(unread, ledger.ErrNoCrawl) {
-		return c.Ledger.SettleExternalSource(ctx, ledger.Crawl{ID: id}, read, rules.Settlement{})
+		return c.Ledger.Update(ctx, func(s *rules.State, t *rules.Tx) error {
+			s.Collections.SettleExternalSource(t, ledger.Crawl{ID: id}, read, rules.Settlement{})
+			return nil
+		})
 	} else if errors.Is(unread, errRecordDamaged) {
 		found = ledger.Crawl{ID: id}
 	} else if unread != nil {
 		return unread
 	}
-	needs := c.Ledger.Needers(id) // first, since crawls move from there
-	if !c.Ledger.HasCrawl(id) {   // None retires before a crawl that it needs.
+	needs := ledger.Ask(c.Ledger, (*rules.Collections).Needers, id) // first, since crawls move from there
+	if !ledger.Ask(c.Ledger, (*rules.Crawls).Has, id) {             // None retires before a crawl that it needs.
 		if err := c.addRetiredNeeds(ctx, id, read, needs); err != nil {
 			return err
 		}
@@ -48,7 +51,7 @@ func (c Catalog) SettleExternalSource(ctx context.Context, id string, read *wire
 	for collection, some := range references {
 		needs[collection], s.Originals[collection] = append(needs[collection], some...), slices.ContainsFunc(some, isOfOriginals)
 	}
-	if unread != nil && len(needs) > 0 && c.Ledger.IsKept(id) && slices.ContainsFunc(slices.Collect(maps.Values(read.Loans)), isOfOriginals) { // Its referrers must miss it. A review adds the rest.
+	if unread != nil && len(needs) > 0 && ledger.Ask(c.Ledger, (*rules.Catalog).IsKept, id) && slices.ContainsFunc(slices.Collect(maps.Values(read.Loans)), isOfOriginals) { // Its referrers must miss it. A review adds the rest.
 		found.Record, found.Spec.Import.From = new(wire.CrawlRecord), crawl.FromUpload
 	} else if unread != nil && (len(needs) > 0 || len(s.Ended) < len(read.Loans)) { // The record may yet be restored. Until then nothing of the crawl can be served.
 		return unread
@@ -56,7 +59,10 @@ func (c Catalog) SettleExternalSource(ctx context.Context, id string, read *wire
 	for collection, some := range needs {
 		s.Embeds[collection] = archive.EmbedsOf(some...)
 	}
-	return c.Ledger.SettleExternalSource(ctx, found, read, s)
+	return c.Ledger.Update(ctx, func(state *rules.State, t *rules.Tx) error {
+		state.Collections.SettleExternalSource(t, found, read, s)
+		return nil
+	})
 }
 
 func isOfOriginals(reference *wire.Need) bool { return len(reference.Embeds) == 0 }
@@ -68,8 +74,8 @@ func (c Catalog) settleAround(all ...ledger.Crawl) {
 	defer cancel()
 	settle := func() {
 		for _, left := range all {
-			for _, id := range c.Ledger.Around(left) {
-				if read := c.Ledger.DueExternalSource(id); read != nil && c.SettleExternalSource(ctx, id, read) != nil {
+			for _, id := range ledger.Ask(c.Ledger, (*rules.Collections).Around, left) {
+				if read := ledger.View(c.Ledger, func(s *rules.State) *wire.ExternalSource { return s.Collections.DueExternalSource(id, time.Now()) }); read != nil && c.SettleExternalSource(ctx, id, read) != nil {
 					return
 				}
 			}
@@ -78,7 +84,7 @@ func (c Catalog) settleAround(all ...ledger.Crawl) {
 	settle()
 	lends := false
 	for _, left := range all {
-		if read := c.Ledger.DueMatch(left.ID); read != nil {
+		if read := ledger.Ask(c.Ledger, (*rules.Collections).DueMatch, left.ID); read != nil {
 			found, _ := c.Match(ctx, left.ID, read, archive.NewIndex(c.Store, matchedIndexBytes))
 			lends = lends || found
 		}
@@ -92,9 +98,9 @@ func (c Catalog) settleAround(all ...ledger.Crawl) {
 func (c Catalog) addReferences(ctx context.Context, source string, g *wire.ExternalSource, byCollection map[string][]*wire.Need) (ended []string, _ error) {
 	for id, reference := range g.Loans {
 		switch referrer, err := c.Needed(kv.Synced(ctx), "", id); {
-		case errors.Is(err, ledger.ErrNoCrawl), c.Ledger.IsUnlisted(id):
+		case errors.Is(err, ledger.ErrNoCrawl), ledger.Ask(c.Ledger, (*rules.Collections).IsUnlisted, id):
 			ended = append(ended, id)
-		case err == nil && len(reference.Embeds) == 0 && c.Ledger.HasOwnDamage(source) && c.hasAllOriginals(ctx, referrer): // or its alert would never end
+		case err == nil && len(reference.Embeds) == 0 && ledger.Ask(c.Ledger, (*rules.Checks).HasOwnDamage, source) && c.hasAllOriginals(ctx, referrer): // or its alert would never end
 			ended = append(ended, id)
 		case err == nil:
 			byCollection[referrer.Record.Collection] = append(byCollection[referrer.Record.Collection], reference)
@@ -110,7 +116,7 @@ func (c Catalog) addReferences(ctx context.Context, source string, g *wire.Exter
 }
 
 func (c Catalog) addRetiredNeeds(ctx context.Context, id string, g *wire.ExternalSource, byCollection map[string][]*wire.Need) error {
-	labels := c.Ledger.Labels(g.Tenant) // first, since they move from there
+	labels := ledger.Ask(c.Ledger, (*rules.Collections).Labels, g.Tenant) // first, since they move from there
 	return c.withIndex(ctx, func(x index, _ *wire.Catalog) error {
 		retired, err := x.needers(ctx, id)
 		if err != nil {
@@ -121,7 +127,7 @@ func (c Catalog) addRetiredNeeds(ctx context.Context, id string, g *wire.Externa
 			if labels[needer] != nil {
 				entry.Collection = labels[needer].Collection
 			}
-			if !c.Ledger.IsUnlisted(needer) && !rules.IsNarrowed(retired[needer], g.Loans[needer]) {
+			if !ledger.Ask(c.Ledger, (*rules.Collections).IsUnlisted, needer) && !rules.IsNarrowed(retired[needer], g.Loans[needer]) {
 				byCollection[entry.Collection] = append(byCollection[entry.Collection], retired[needer])
 			}
 		}

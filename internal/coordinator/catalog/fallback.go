@@ -111,7 +111,7 @@ func (e *Editor) FallBack(ctx context.Context, earlier map[string]EarlierRecord)
 // putAgain adds what a crawl's entry says to an amended version of it.
 func (c *change) putAgain(ctx context.Context, found ledger.Crawl) error {
 	entry := c.after[found.ID]
-	home, _ := c.Ledger.Index(entry.Collection) // There may be none.
+	home, _ := ledger.Ask2(c.Ledger, (*rules.Collections).Index, entry.Collection) // There may be none.
 	found.Spec.Name, found.Spec.Collection = entry.Name, home.Collection.GetName()
 	found.Record = rules.WithSpec(found.Record, found.Spec)
 	found.Record.Collection = entry.Collection
@@ -130,7 +130,7 @@ func (e *Editor) isAsThin(ctx context.Context, c ledger.Crawl, entry *wire.Catal
 	mayHaveItsFiles := func(r *wire.Replaced) bool {
 		return !e.cleaned[r.Lists[0]] && tree.Version(indexPrefix, r.Lists[0]) <= tree.Version(segmentsPrefix, entry.Segment)
 	}
-	if !sameNeeds(c.Head.GetPosition().GetNeeds(), entry.Needs) || slices.ContainsFunc(e.Ledger.Catalog().GetGarbage(), mayHaveItsFiles) {
+	if !sameNeeds(c.Head.GetPosition().GetNeeds(), entry.Needs) || slices.ContainsFunc(ledger.View(e.Ledger, (*rules.Catalog).Root).GetGarbage(), mayHaveItsFiles) {
 		return false, nil
 	}
 	missing := map[string]bool{}

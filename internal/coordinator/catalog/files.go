@@ -18,6 +18,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/catalog/tree"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -88,7 +89,7 @@ type listing struct {
 
 // Files returns a page of the files that match.
 func (c Catalog) Files(ctx context.Context, query FileQuery) (FilePage, error) {
-	l := &listing{Catalog: c, FileQuery: query, judge: query.judge(), seen: map[string]bool{}, labels: c.Ledger.Labels(query.Tenant)}
+	l := &listing{Catalog: c, FileQuery: query, judge: query.judge(), seen: map[string]bool{}, labels: ledger.Ask(c.Ledger, (*rules.Collections).Labels, query.Tenant)}
 	from, before := query.Sealed.seconds()
 	l.keys = tree.Range{From: fileKey(from, ""), Before: fileKey(before, "")}
 	if after := query.After; after != nil {
@@ -108,7 +109,7 @@ func (c Catalog) Files(ctx context.Context, query FileQuery) (FilePage, error) {
 		return FilePage{}, err
 	}
 	err := c.withIndex(ctx, func(index, *wire.Catalog) error {
-		root, hidden := c.Ledger.Discards(query.Tenant)
+		root, hidden := ledger.Ask2(c.Ledger, (*rules.Catalog).Discards, query.Tenant)
 		return l.fill(ctx, c.indexOf(root), append(hidden, l.relabelled()...))
 	})
 	return l.FilePage, err
@@ -192,7 +193,7 @@ func AwaitsSealing(c ledger.Crawl) bool {
 
 // gather adds the files of a crawl that is at hand.
 func (l *listing) gather(ctx context.Context, c ledger.Crawl) (err error) {
-	if _, seen := l.seen[c.ID]; seen || l.Ledger.HidesFiles(l.Tenant, c.ID) {
+	if _, seen := l.seen[c.ID]; seen || ledger.View(l.Ledger, func(s *rules.State) bool { return s.Catalog.HidesFiles(l.Tenant, c.ID) }) {
 		return nil
 	}
 	if c.UnshownSince != 0 && time.Since(time.Unix(c.UnshownSince, 0)) > maxUnshown {
@@ -240,13 +241,13 @@ func (l *listing) gatherLoose(ctx context.Context) error {
 		}
 	}
 	var ids []string
-	if l.Ledger.HasRetired() && l.Ledger.Catalog().GetOld() != wire.OldRecords_OLD_GONE {
+	if ledger.View(l.Ledger, (*rules.Catalog).HasRetired) && ledger.View(l.Ledger, (*rules.Catalog).Root).GetOld() != wire.OldRecords_OLD_GONE {
 		old, err := l.allOldIDs(ctx, l.Tenant)
 		if ids, err = old, errors.Join(err, l.Ledger.Sync(ctx)); err != nil {
 			return err
 		}
 	}
-	ids = append(ids, l.Ledger.Unfiled(l.Tenant)...)
+	ids = append(ids, ledger.Ask(l.Ledger, (*rules.Catalog).Unfiled, l.Tenant)...)
 	err := l.withIndex(ctx, func(x index, _ *wire.Catalog) error {
 		unlisted, err := x.idsUnder(ctx, unlistedPrefix(l.Tenant))
 		ids = append(ids, unlisted...)
@@ -260,10 +261,10 @@ func (l *listing) gatherLoose(ctx context.Context) error {
 			return nil
 		})
 		for i := 0; err == nil && i < len(some); i++ {
-			if l.Ledger.HidesFiles(l.Tenant, some[i]) {
+			if ledger.View(l.Ledger, func(s *rules.State) bool { return s.Catalog.HidesFiles(l.Tenant, some[i]) }) {
 				continue
 			} else if err = l.noteUnread(some[i], errs[i]); errs[i] == nil {
-				err = l.gather(ctx, l.Ledger.Labelled(found[i], l.labels[some[i]]))
+				err = l.gather(ctx, ledger.View(l.Ledger, func(s *rules.State) ledger.Crawl { return s.Collections.Labelled(found[i], l.labels[some[i]]) }))
 			}
 		}
 		if err != nil {
@@ -290,7 +291,7 @@ func (x index) idsUnder(ctx context.Context, prefix string) (ids []string, _ err
 // fill makes the page from the loose files and an index. That may still have the files of some hidden crawls.
 func (l *listing) fill(ctx context.Context, x index, hidden []string) error {
 	for id, ended := range l.seen {
-		if ended || !l.Ledger.HasCrawl(id) {
+		if ended || !ledger.Ask(l.Ledger, (*rules.Crawls).Has, id) {
 			hidden = append(hidden, id)
 		}
 	}

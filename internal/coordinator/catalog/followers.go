@@ -10,6 +10,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive"
 	archiveindex "github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -31,8 +32,8 @@ func (c Catalog) Followers(ctx context.Context, id string) (all []string, _ erro
 func (c Catalog) notedFollowers(ctx context.Context, id string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
 		for ids, seen := []string{id}, map[string]bool{id: true}; len(ids) > 0; ids = ids[1:] {
-			next := append(c.Ledger.Followers(ids[0]), c.Ledger.Retries(ids[0])...) // first, since crawls move from there
-			next = slices.AppendSeq(next, maps.Keys(c.Ledger.ReferencesTo(ids[0])))
+			next := append(ledger.Ask(c.Ledger, (*rules.Checks).Followers, ids[0]), ledger.Ask(c.Ledger, (*rules.Catalog).Retries, ids[0])...) // first, since crawls move from there
+			next = slices.AppendSeq(next, maps.Keys(ledger.Ask(c.Ledger, (*rules.Collections).ReferencesTo, ids[0])))
 			err := c.withIndex(ctx, func(x index, _ *wire.Catalog) error {
 				children, err := x.idsUnder(ctx, childrenPrefix(ids[0]))
 				needers, unread := x.idsUnder(ctx, needersPrefix(ids[0]))

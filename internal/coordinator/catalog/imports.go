@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/catalog/tree"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store/imported"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -98,7 +99,7 @@ func (e *Editor) ListImported(ctx context.Context) (more bool, _ error) {
 	if e.imports.done {
 		return false, nil
 	}
-	x, r, isImport := e.indexOf(e.Ledger.Catalog()), tree.Prefixed(crawlsPrefix("", "")), tree.Tagged(importTag)
+	x, r, isImport := e.indexOf(ledger.View(e.Ledger, (*rules.Catalog).Root)), tree.Prefixed(crawlsPrefix("", "")), tree.Tagged(importTag)
 	r.From = max(r.From, e.imports.after+"\x00")
 	var ids []string
 	var last string

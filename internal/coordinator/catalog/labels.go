@@ -18,14 +18,14 @@ func (c Catalog) Relabel(ctx context.Context, ended ledger.Crawl, key string, ed
 	defer func() { c.settleAround(append(retries, ended)...) }()
 	return c.withCurrent(ctx, ended, func(ended ledger.Crawl) error {
 		retries = nil
-		for _, id := range c.Ledger.Retries(ended.ID) {
+		for _, id := range ledger.Ask(c.Ledger, (*rules.Catalog).Retries, ended.ID) {
 			if retry, err := c.Needed(ctx, "", id); err == nil {
 				retries = append(retries, retry)
-			} else if !c.Ledger.IsDeleted(id) {
+			} else if !ledger.Ask(c.Ledger, (*rules.Catalog).IsDeleted, id) {
 				return err
 			}
 		}
-		return c.Ledger.Relabel(ctx, ended, retries, key, edit)
+		return c.Ledger.Update(ctx, func(s *rules.State, t *rules.Tx) error { return s.Collections.Relabel(t, ended, retries, key, edit) })
 	})
 }
 
@@ -45,8 +45,8 @@ func (c Catalog) withCurrent(ctx context.Context, found ledger.Crawl, change fun
 // ApplyLabels writes some of the labels that retired crawls have been given into their records. That of an old record waits until it has moved.
 func (e *Editor) ApplyLabels(ctx context.Context) error {
 	labels := map[string]*wire.Label{}
-	for id, label := range e.Ledger.Labels("") {
-		if len(labels) < deletedAtOnce && !e.Ledger.HasCrawl(id) {
+	for id, label := range ledger.Ask(e.Ledger, (*rules.Collections).Labels, "") {
+		if len(labels) < deletedAtOnce && !ledger.Ask(e.Ledger, (*rules.Crawls).Has, id) {
 			labels[id] = label
 		}
 	}
@@ -65,7 +65,7 @@ func (e *Editor) ApplyLabels(ctx context.Context) error {
 		records, err := c.index().records(ctx, c.after)
 		for id, data := range records {
 			if found, damage := decode(id, data); err == nil && damage == nil {
-				found = e.Ledger.Labelled(found, labels[id])
+				found = ledger.View(e.Ledger, func(s *rules.State) ledger.Crawl { return s.Collections.Labelled(found, labels[id]) })
 				found.Record = rules.WithSpec(found.Record, found.Spec)
 				c.applied.Labels[id], err = labels[id], c.putRecord(found)
 			}

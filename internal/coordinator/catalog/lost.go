@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -28,7 +29,7 @@ func (c Catalog) noteLost(entries map[string]*wire.CatalogEntry, records map[str
 	defer cancel()
 	places := map[string]*wire.Ref{}
 	for id, e := range entries {
-		if records[id] != nil || slices.ContainsFunc(c.Ledger.Damage(id), IsSegment) {
+		if records[id] != nil || slices.ContainsFunc(ledger.Ask(c.Ledger, (*rules.Checks).Damage, id), IsSegment) {
 			continue
 		} else if missed, _ := c.isMissed(asking, id); missed {
 			places[id] = &wire.Ref{Object: e.Segment}
@@ -39,11 +40,11 @@ func (c Catalog) noteLost(entries map[string]*wire.CatalogEntry, records map[str
 
 // isMissed reports whether users still have a crawl, or one that may rely on it.
 func (c Catalog) isMissed(ctx context.Context, id string) (bool, error) {
-	if discarded := c.Ledger.IsDiscarded(id); !discarded || !c.Ledger.IsKept(id) {
+	if discarded := ledger.Ask(c.Ledger, (*rules.Catalog).IsDiscarded, id); !discarded || !ledger.Ask(c.Ledger, (*rules.Catalog).IsKept, id) {
 		return !discarded, nil
 	}
 	for follower, err := range c.notedFollowers(ctx, id) {
-		if err != nil || !c.Ledger.IsDiscarded(follower) {
+		if err != nil || !ledger.Ask(c.Ledger, (*rules.Catalog).IsDiscarded, follower) {
 			return err == nil, err
 		}
 	}
@@ -51,7 +52,9 @@ func (c Catalog) isMissed(ctx context.Context, id string) (bool, error) {
 }
 
 func (c Catalog) notedLost() []string {
-	return slices.DeleteFunc(c.Ledger.DamagedCrawls(), func(id string) bool { return !slices.ContainsFunc(c.Ledger.Damage(id), IsSegment) })
+	return slices.DeleteFunc(ledger.View(c.Ledger, (*rules.Checks).DamagedCrawls), func(id string) bool {
+		return !slices.ContainsFunc(ledger.Ask(c.Ledger, (*rules.Checks).Damage, id), IsSegment)
+	})
 }
 
 // ForgetRestored takes that note from the crawls whose records the store has again. The Cache must be a new one.
@@ -63,9 +66,9 @@ func (c Catalog) ForgetRestored(ctx context.Context, term *ledger.Term) error {
 			if err == nil && records[id] == nil && entries[id] != nil {
 				missed, err = c.isMissed(ctx, id)
 			}
-			for _, place := range c.Ledger.Damage(id) {
+			for _, place := range ledger.Ask(c.Ledger, (*rules.Checks).Damage, id) {
 				if err == nil && IsSegment(place) && !missed {
-					err = term.ForgetDamage(ctx, id, place)
+					err = term.Update(ctx, func(s *rules.State, t *rules.Tx) { s.Checks.ForgetDamage(t, id, place) })
 				}
 			}
 		}

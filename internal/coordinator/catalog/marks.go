@@ -8,8 +8,10 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/coordinator/catalog/tree"
+	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -19,7 +21,9 @@ const marksPrefix = "k/"
 // RetireMarks writes some of the marks that are due into their runs' entries and records, and reports whether there may be more.
 // A mark stays in the ledger while its run's record is damaged.
 func (e *Editor) RetireMarks(ctx context.Context, r rules.Retention) (more bool, _ error) {
-	due := e.Ledger.RetirableMarks(r, deletedAtOnce)
+	due := ledger.View(e.Ledger, func(s *rules.State) map[string]*wire.KeptCrawl {
+		return s.Catalog.RetirableMarks(time.Now(), r, deletedAtOnce)
+	})
 	if len(due) == 0 {
 		return false, nil
 	}
@@ -47,7 +51,7 @@ func (e *Editor) RetireMarks(ctx context.Context, r rules.Retention) (more bool,
 
 // DeleteCollection also takes the collection's pruned runs out of its tenant's list of files, as many as it can in a moment. The leader sees to the rest.
 func (c Catalog) DeleteCollection(ctx context.Context, record *wire.CollectionRecord) error {
-	if err := c.Ledger.DeleteCollection(ctx, record); err != nil {
+	if err := c.Ledger.Update(ctx, func(s *rules.State, t *rules.Tx) error { return s.Collections.Delete(t, record) }); err != nil {
 		return err
 	}
 	patience, cancel := context.WithTimeout(context.Background(), settlePatience) // It is no part of the caller's change.
@@ -64,7 +68,7 @@ func (c Catalog) DeleteCollection(ctx context.Context, record *wire.CollectionRe
 func (c Catalog) ReturnMarks(ctx context.Context) (found bool, _ error) {
 	collections, err := c.markedCollections(ctx)
 	for _, id := range collections {
-		if _, missing := c.Ledger.Index(id); missing != nil {
+		if _, missing := ledger.Ask2(c.Ledger, (*rules.Collections).Index, id); missing != nil {
 			some, failure := c.returnMarksOf(ctx, id)
 			found, err = found || some, errors.Join(err, failure)
 		}

@@ -9,13 +9,14 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // Members returns some of a collection's ended crawls, also its external sources and those that are only kept or have just left, with the highest ids below a text.
 // It returns where to go on, or "" at the end. Of a crawl whose record is damaged it has only the ID.
 func (c Catalog) Members(ctx context.Context, collection *wire.CollectionRecord, below string, limit int) (members []ledger.Crawl, next string, _ error) {
-	ids, err := c.Ledger.EndedIn(ctx, collection) // first, since crawls and labels move from there
+	ids, err := ledger.Read(ctx, c.Ledger, func(s *rules.State) ([]string, error) { return s.Collections.EndedIn(collection), nil }) // first, since crawls and labels move from there
 	if err == nil {
 		err = c.withIndex(ctx, func(x index, _ *wire.Catalog) error {
 			r, n := tree.Prefixed(membersPrefix(collection.Id)), 0

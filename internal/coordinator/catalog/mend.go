@@ -12,12 +12,14 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/harborlight/fairshare/internal/coordinator/catalog/tree"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
-	"google.golang.org/protobuf/proto"
 )
 
 const (
@@ -41,7 +43,7 @@ type mending struct {
 // Mend takes the errors of the editor's other work, which may tell of a lost node. It reports whether it has replaced one.
 func (e *Editor) Mend(ctx context.Context, met error) (mended bool, _ error) {
 	m := &e.mending
-	x := e.indexOf(e.Ledger.Catalog())
+	x := e.indexOf(ledger.View(e.Ledger, (*rules.Catalog).Root))
 	if m.patrolled.IsZero() {
 		m.patrolled = time.Now().Add(time.Minute - patrolPause)
 	}
@@ -177,12 +179,12 @@ func (c *change) unindexed(ctx context.Context, stores []store.Store, mayBeLost 
 			return nil, err
 		}
 		for _, row := range slices.Concat(contents...) {
-			if mayBeLost(row.Key) && !c.Ledger.HasCrawl(row.Key) {
+			if mayBeLost(row.Key) && !ledger.Ask(c.Ledger, (*rules.Crawls).Has, row.Key) {
 				latest[row.Key] = row
 			}
 		}
 	}
-	for id, deletion := range c.Ledger.Deletions() { // before the tombstones, which take their place
+	for id, deletion := range ledger.View(c.Ledger, (*rules.Catalog).Deletions) { // before the tombstones, which take their place
 		if deletion.Removed {
 			delete(latest, id)
 		}

@@ -18,6 +18,7 @@ import (
 	archiveindex "github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog/tree"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -65,12 +66,12 @@ func (x *exam) keepForCollection(ctx context.Context, id string, followed, hasCh
 		return err
 	}
 	for needer, need := range needers {
-		if needer != id && !x.Ledger.IsDeleted(needer) { // The catalog of a full store cannot forget one.
+		if needer != id && !ledger.Ask(x.Ledger, (*rules.Catalog).IsDeleted, needer) { // The catalog of a full store cannot forget one.
 			x.of(id).Records.AddAll(need.Originals)
 			embeds.AddAll(need.Embeds)
 		}
 	}
-	for _, reference := range x.Ledger.ReferencesTo(id) {
+	for _, reference := range ledger.Ask(x.Ledger, (*rules.Collections).ReferencesTo, id) {
 		embeds.AddAll(reference.Embeds)
 	}
 	entries, err := catalog.entries(ctx, id)

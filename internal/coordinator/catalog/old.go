@@ -137,7 +137,7 @@ func (c Catalog) oldCrawl(ctx context.Context, tenant, id string) (ledger.Crawl,
 		exists, err = c.isInOld(ctx, oldListOf(tenant), id)
 	} else if exists, err = c.isInOld(ctx, oldEveryone, id); err == nil && !exists {
 		var size int64
-		if size, err = c.sealedBytes(ctx, id); err == nil && size == 0 && c.Ledger.Catalog().GetOld() == wire.OldRecords_OLD_DAMAGED {
+		if size, err = c.sealedBytes(ctx, id); err == nil && size == 0 && ledger.View(c.Ledger, (*rules.Catalog).Root).GetOld() == wire.OldRecords_OLD_DAMAGED {
 			var ids []string
 			ids, err = c.allOldIDs(ctx, "")
 			exists = slices.Contains(ids, id)
@@ -208,7 +208,7 @@ func (c Catalog) oldIDs(ctx context.Context, query ledger.Query) (ids []string, 
 			}
 		}
 	}
-	if query.Tenant == "" && c.Ledger.Catalog().GetOld() == wire.OldRecords_OLD_DAMAGED { // Some formats had no list of everyone's.
+	if query.Tenant == "" && ledger.View(c.Ledger, (*rules.Catalog).Root).GetOld() == wire.OldRecords_OLD_DAMAGED { // Some formats had no list of everyone's.
 		found, err := listOld(ctx, c.Store, oldTenants, "", -1)
 		if err != nil {
 			return nil, "", err
@@ -241,7 +241,7 @@ func (c Catalog) allOldIDs(ctx context.Context, tenant string) ([]string, error)
 func (c Catalog) undeleted(names []string) []string {
 	ids := map[string]bool{}
 	for _, name := range names {
-		if id := oldID(name); id != "" && !c.Ledger.IsDeleted(id) {
+		if id := oldID(name); id != "" && !ledger.Ask(c.Ledger, (*rules.Catalog).IsDeleted, id) {
 			ids[id] = true
 		}
 	}
@@ -250,7 +250,7 @@ func (c Catalog) undeleted(names []string) []string {
 
 // checkNoOldChild returns nil only if no crawl that is still here has this base.
 func (c Catalog) checkNoOldChild(ctx context.Context, base string) error {
-	if c.Ledger.Catalog().GetOld() == wire.OldRecords_OLD_GONE {
+	if ledger.View(c.Ledger, (*rules.Catalog).Root).GetOld() == wire.OldRecords_OLD_GONE {
 		return nil
 	}
 	marks, err := listOld(ctx, c.Store, oldChildren+base+"/", "", -1)
@@ -262,7 +262,7 @@ func (c Catalog) checkNoOldChild(ctx context.Context, base string) error {
 		entries, _, err := c.stored(ctx, []string{child}, nil)
 		if err != nil {
 			return err
-		} else if entries[child] != nil || !IsID(child) || c.Ledger.IsDeleted(child) {
+		} else if entries[child] != nil || !IsID(child) || ledger.Ask(c.Ledger, (*rules.Catalog).IsDeleted, child) {
 			continue
 		}
 		// A deleted crawl's mark stays for good if its record was damaged.
@@ -275,7 +275,7 @@ func (c Catalog) checkNoOldChild(ctx context.Context, base string) error {
 
 // deleteOld removes what some deleted crawls may have here.
 func (e *Editor) deleteOld(ctx context.Context, deletions map[string]*wire.Deletion, ids []string) error {
-	if e.Ledger.Catalog().GetOld() == wire.OldRecords_OLD_GONE {
+	if ledger.View(e.Ledger, (*rules.Catalog).Root).GetOld() == wire.OldRecords_OLD_GONE {
 		return nil
 	}
 	return tree.Each(len(ids), func(i int) error {
@@ -303,7 +303,7 @@ func (e *Editor) deleteOld(ctx context.Context, deletions map[string]*wire.Delet
 // It also tells the ledger of the retries among them. That must not wait for room in the
 // store, since deleted crawls make none until their retries are known.
 func (e *Editor) MoveOld(ctx context.Context) (more bool, _ error) {
-	if e.Ledger.Catalog().GetOld() == wire.OldRecords_OLD_GONE || time.Since(e.oldPassed) < oldRest {
+	if ledger.View(e.Ledger, (*rules.Catalog).Root).GetOld() == wire.OldRecords_OLD_GONE || time.Since(e.oldPassed) < oldRest {
 		return false, nil
 	}
 	if err := errors.Join(e.CheckStore(ctx), e.Ledger.Sync(ctx)); err != nil {
@@ -339,7 +339,7 @@ func (e *Editor) readUnmoved(ctx context.Context, names []string) (crawls []ledg
 	for size := 0; taken < len(names) && size < maxBytes; {
 		some := names[taken:min(len(names), taken+2*oldAtOnce)]
 		ids := e.undeleted(some)
-		entries, err := e.indexOf(e.Ledger.Catalog()).entries(ctx, ids...)
+		entries, err := e.indexOf(ledger.View(e.Ledger, (*rules.Catalog).Root)).entries(ctx, ids...)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -350,8 +350,10 @@ func (e *Editor) readUnmoved(ctx context.Context, names []string) (crawls []ledg
 			}
 			if found[i], err = readOld(ctx, e.Store, ids[i]); errors.Is(err, ledger.ErrNoCrawl) || errors.Is(err, pack.ErrDamaged) {
 				return nil
-			} else if err == nil && found[i].Spec.IsRetry() && e.Ledger.NeedsReview() {
-				return e.Term.NoteRetry(ctx, found[i])
+			} else if err == nil && found[i].Spec.IsRetry() && ledger.View(e.Ledger, (*rules.Catalog).NeedsReview) {
+				return e.Term.Update(ctx, func(s *rules.State, t *rules.Tx) {
+					s.Catalog.NoteRetry(t, found[i].ID, found[i].Record.Tenant, found[i].Spec.Retry.Of)
+				})
 			}
 			return err
 		})
@@ -382,7 +384,7 @@ func (e *Editor) endOldPass(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	root := e.Ledger.Catalog()
+	root := ledger.View(e.Ledger, (*rules.Catalog).Root)
 	entries, err := e.indexOf(root).entries(ctx, ids...)
 	if err != nil {
 		return err

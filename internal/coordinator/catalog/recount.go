@@ -6,12 +6,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/coordinator/catalog/tree"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // Recount adds up each tenant's retired crawls, once after an upgrade. Those that retired under format 2 were never charged.
 func (e *Editor) Recount(ctx context.Context) error {
-	count, sums := e.Ledger.BeginRecount(), map[string]int64{}
+	count, sums := ledger.View(e.Ledger, (*rules.Storage).BeginRecount), map[string]int64{}
 	if count == nil {
 		return nil
 	}
@@ -31,5 +33,5 @@ func (e *Editor) Recount(ctx context.Context) error {
 		}
 		sums[entry.Tenant] += entry.Charged
 	}
-	return e.Term.EndRecount(ctx, count, sums)
+	return e.Term.Update(ctx, func(s *rules.State, t *rules.Tx) { s.Storage.EndRecount(t, count, sums) })
 }

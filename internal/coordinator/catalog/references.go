@@ -32,9 +32,9 @@ type match struct {
 
 // Match records the references of a crawl whose record says that they are not known, and reports whether there are any.
 func (c Catalog) Match(ctx context.Context, id string, read *wire.ExternalSource, indexes *archive.Index) (found bool, err error) {
-	m := &match{Catalog: c, indexes: indexes, left: read.Unmatched, references: rules.References{}, discard: c.Ledger.WantsDiscard(id)}
+	m := &match{Catalog: c, indexes: indexes, left: read.Unmatched, references: rules.References{}, discard: ledger.Ask(c.Ledger, (*rules.Catalog).WantsDiscard, id)}
 	switch m.crawl, err = c.Needed(ctx, "", id); {
-	case IsRecordDamaged(err) && c.Ledger.IsUnlisted(id):
+	case IsRecordDamaged(err) && ledger.Ask(c.Ledger, (*rules.Collections).IsUnlisted, id):
 		err = m.checkUnread(ctx, id, read.Tenant)
 	case err != nil:
 	case m.crawl.Spec.IsImport():
@@ -43,13 +43,13 @@ func (c Catalog) Match(ctx context.Context, id string, read *wire.ExternalSource
 		if err = m.matchEmbeds(ctx); err == nil && read.Narrows {
 			err = m.narrow(ctx, read)
 		}
-		if read.Matched && c.Ledger.IsUnlisted(id) { // It needs nothing, and the references to its embeds are known.
+		if read.Matched && ledger.Ask(c.Ledger, (*rules.Collections).IsUnlisted, id) { // It needs nothing, and the references to its embeds are known.
 			err = unlessDamage(err)
 		}
 		err = errors.Join(m.unlessIgnored(err), m.findReferrers(ctx, true))
 	}
 	if pack.IsDamage(err) { // What has been found is listed meanwhile, and the crawl stays unmatched.
-		return len(m.references) > 0, errors.Join(err, c.Ledger.NoteMatched(ctx, id, &wire.ExternalSource{Tenant: read.Tenant}, m.references), c.Ledger.NoteUnreadable(ctx, id))
+		return len(m.references) > 0, errors.Join(err, c.Ledger.NoteMatched(ctx, id, &wire.ExternalSource{Tenant: read.Tenant}, m.references), c.Ledger.Update(ctx, func(s *rules.State, t *rules.Tx) error { s.Catalog.SetUnreadable(t, id, true); return nil }))
 	} else if unlessGone(err) != nil {
 		return false, err
 	}
@@ -94,7 +94,7 @@ func (m *match) neighbours(ctx context.Context) ([]ledger.Crawl, error) {
 	}
 	leaving, err := m.leaving(ctx)
 	return slices.DeleteFunc(append(peers, leaving...), func(c ledger.Crawl) bool {
-		return c.ID == m.crawl.ID || m.Ledger.IsUnlisted(c.ID) || c.Record != nil && !c.Spec.IsImport()
+		return c.ID == m.crawl.ID || ledger.Ask(m.Ledger, (*rules.Collections).IsUnlisted, c.ID) || c.Record != nil && !c.Spec.IsImport()
 	}), err
 }
 
@@ -135,8 +135,8 @@ func unlessGone(err error) error {
 // matchEmbeds looks at the runs that the crawl has mended, and at those that have mended it.
 func (m *match) matchEmbeds(ctx context.Context) (err error) {
 	id := m.crawl.ID
-	menders := m.Ledger.Menders(id) // first, since crawls move from there
-	if !m.Ledger.HasCrawl(id) {
+	menders := ledger.Ask(m.Ledger, (*rules.Collections).Menders, id) // first, since crawls move from there
+	if !ledger.Ask(m.Ledger, (*rules.Crawls).Has, id) {
 		err = m.withIndex(ctx, func(x index, _ *wire.Catalog) error {
 			needers, err := x.needers(ctx, id)
 			for needer, need := range needers {
@@ -159,7 +159,7 @@ func (m *match) matchEmbeds(ctx context.Context) (err error) {
 }
 
 func (m *match) referToEmbeds(ctx context.Context, source, referrer string) error {
-	if m.Ledger.IsUnlisted(referrer) {
+	if ledger.Ask(m.Ledger, (*rules.Collections).IsUnlisted, referrer) {
 		return nil
 	}
 	later, err := m.reporting(source)(ctx)
@@ -179,14 +179,14 @@ func (m *match) referToEmbeds(ctx context.Context, source, referrer string) erro
 
 // narrow replaces the needs that format 8 has widened.
 func (m *match) narrow(ctx context.Context, read *wire.ExternalSource) error {
-	needers := m.Ledger.Followers(m.crawl.ID) // first, since crawls move from there
+	needers := ledger.Ask(m.Ledger, (*rules.Checks).Followers, m.crawl.ID) // first, since crawls move from there
 	err := m.withIndex(ctx, func(x index, _ *wire.Catalog) error {
 		retired, err := x.idsUnder(ctx, needersPrefix(m.crawl.ID))
 		needers = append(needers, retired...)
 		return err
 	})
 	for _, id := range needers {
-		if err != nil || read.Loans[id] != nil || m.Ledger.IsUnlisted(id) {
+		if err != nil || read.Loans[id] != nil || ledger.Ask(m.Ledger, (*rules.Collections).IsUnlisted, id) {
 			continue
 		}
 		var needer ledger.Crawl
@@ -221,15 +221,17 @@ func (m *match) findReferrers(ctx context.Context, unlessReplaced bool) (damage 
 		}
 	}
 	if unlessReplaced && own.HasPassedOver() && !m.hasAskedLately() { // That has a replica restore it, or else warns its referrers.
-		_ = m.Ledger.AskToVerify(ctx, m.crawl.ID, m.crawl.Record.Tenant) // or the patrol will
+		_ = m.Ledger.Update(ctx, func(s *rules.State, t *rules.Tx) error {
+			return s.Checks.AskToVerify(t, m.crawl.ID, m.crawl.Record.Tenant)
+		}) // or the patrol will
 	}
 	return damage
 }
 
 // hasAskedLately keeps a match that is repeated until damage is mended from having the whole crawl read each time.
 func (m *match) hasAskedLately() bool {
-	f := m.Ledger.Fixity(m.crawl.ID)
-	return f.Verifying || f.Last != nil && m.Ledger.HasOwnDamage(m.crawl.ID)
+	f := ledger.Ask(m.Ledger, (*rules.Checks).Fixity, m.crawl.ID)
+	return f.Verifying || f.Last != nil && ledger.Ask(m.Ledger, (*rules.Checks).HasOwnDamage, m.crawl.ID)
 }
 
 // An originalFinder is the crawl of a match, opened for the search for originals.
@@ -278,7 +280,7 @@ func (m *match) unlessIgnored(err error) error {
 
 // findOriginals looks for the crawls that have the originals of the crawl's revisits.
 func (m *match) findOriginals(ctx context.Context) error {
-	if m.Ledger.IsUnlisted(m.crawl.ID) {
+	if ledger.Ask(m.Ledger, (*rules.Collections).IsUnlisted, m.crawl.ID) {
 		return nil
 	}
 	leaving, err := m.leaving(ctx)
@@ -287,7 +289,10 @@ func (m *match) findOriginals(ctx context.Context) error {
 	} else if i := slices.IndexFunc(leaving, func(c ledger.Crawl) bool { return c.Record == nil }); i >= 0 {
 		return errDamaged(leaving[i].ID)
 	}
-	deleted := slices.DeleteFunc(slices.Clone(m.left), func(id string) bool { _, err := m.Ledger.Index(id); return err == nil || id == "" })
+	deleted := slices.DeleteFunc(slices.Clone(m.left), func(id string) bool {
+		_, err := ledger.Ask2(m.Ledger, (*rules.Collections).Index, id)
+		return err == nil || id == ""
+	})
 	formerHomes, err := m.formerNeighbours(ctx, deleted)
 	if err != nil {
 		return err
@@ -359,7 +364,9 @@ func (m *match) originalsAtHome(c ledger.Crawl) *collection.Originals {
 		if o.IsImported() {
 			return !o.Deleted, nil
 		}
-		return !o.Secret && m.Ledger.IsReliable(c.Record.Collection, o.Crawl, o.Payload(o.Crawl).Crawl), nil
+		return !o.Secret && ledger.View(m.Ledger, func(s *rules.State) bool {
+			return s.Collections.IsReliable(c.Record.Collection, o.Crawl, o.Payload(o.Crawl).Crawl)
+		}), nil
 	})
 }
 
@@ -387,7 +394,7 @@ func (m *match) peers(ctx context.Context) (imports []ledger.Crawl, _ error) {
 
 // leaving returns the other ended crawls that have left those collections, and have not been matched yet. Of one whose record is damaged it gives only the id.
 func (m *match) leaving(ctx context.Context) (others []ledger.Crawl, _ error) {
-	for id, g := range m.Ledger.Unmatched() {
+	for id, g := range ledger.View(m.Ledger, (*rules.Collections).Unmatched) {
 		if id == m.crawl.ID || !slices.ContainsFunc(g.Unmatched, func(left string) bool { return left != "" && slices.Contains(m.left, left) }) {
 			continue
 		} else if c, err := m.Needed(ctx, "", id); IsRecordDamaged(err) {
@@ -403,7 +410,7 @@ func (m *match) leaving(ctx context.Context) (others []ledger.Crawl, _ error) {
 
 // home returns nil for a crawl that is in no collection.
 func (m *match) home(c ledger.Crawl) *collection.Reader {
-	index, err := m.Ledger.Index(c.Record.Collection)
+	index, err := ledger.Ask2(m.Ledger, (*rules.Collections).Index, c.Record.Collection)
 	if err != nil {
 		return nil
 	}

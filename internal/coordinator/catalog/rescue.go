@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
 
 // CheckRescuable is for a crawl whose record is damaged, and which therefore cannot be downloaded. It fails
@@ -26,8 +27,8 @@ func (c Catalog) CheckRescuable(ctx context.Context, id string) error {
 			if e.Segment == unknownSegment {
 				folders = append(folders, archive.Prefix)
 			}
-			next = append(append(next, e.Parent), c.Ledger.Retried(found)...)
-			next = slices.AppendSeq(next, maps.Keys(c.Ledger.ReferencesFrom(found)))
+			next = append(append(next, e.Parent), ledger.Ask(c.Ledger, (*rules.Catalog).Retried, found)...)
+			next = slices.AppendSeq(next, maps.Keys(ledger.Ask(c.Ledger, (*rules.Collections).ReferencesFrom, found)))
 			for _, need := range e.Needs {
 				next = append(next, need.Crawl)
 			}

@@ -14,6 +14,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/catalog/tree"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -83,9 +84,9 @@ func (c Catalog) Search(ctx context.Context, query ledger.Query, filter Filter) 
 	if err := s.searchLedger(ctx); err != nil {
 		return Page{}, err
 	}
-	s.labels = c.Ledger.Labels(query.Tenant)
+	s.labels = ledger.Ask(c.Ledger, (*rules.Collections).Labels, query.Tenant)
 	for id := range s.labels { // The cache and the index have them under their old labels.
-		if (filter.Name != "" || filter.Collection != "") && (query.Before == "" || id < query.Before) && s.mayWant(s.labels[id]) && !c.Ledger.HasCrawl(id) {
+		if (filter.Name != "" || filter.Collection != "") && (query.Before == "" || id < query.Before) && s.mayWant(s.labels[id]) && !ledger.Ask(c.Ledger, (*rules.Crawls).Has, id) {
 			s.add(id)
 		}
 	}
@@ -127,7 +128,7 @@ func (s *search) wants(c ledger.Crawl) bool {
 }
 
 func (s *search) shows(c ledger.Crawl) bool {
-	return !s.Ledger.IsGone(c.ID) && c.Kept == nil || s.damaged[c.ID] && s.Ledger.IsPrunedRun(c)
+	return !s.Ledger.IsGone(c.ID) && c.Kept == nil || s.damaged[c.ID] && ledger.Ask(s.Ledger, (*rules.Catalog).IsPrunedRun, c)
 }
 
 func (s *search) mayWant(l *wire.Label) bool {
@@ -156,7 +157,7 @@ func (s *search) searchDamaged(ctx context.Context) error {
 	} else if err := s.Ledger.Sync(ctx); err != nil {
 		return err
 	}
-	ids := slices.DeleteFunc(s.Ledger.DamagedCrawls(), func(id string) bool { return s.Before != "" && id >= s.Before })
+	ids := slices.DeleteFunc(ledger.View(s.Ledger, (*rules.Checks).DamagedCrawls), func(id string) bool { return s.Before != "" && id >= s.Before })
 	slices.Sort(ids)
 	slices.Reverse(ids)
 	s.damaged = map[string]bool{}
@@ -164,12 +165,12 @@ func (s *search) searchDamaged(ctx context.Context) error {
 		crawls, err := s.all(ctx, some)
 		for _, c := range crawls {
 			if c.Record != nil && (s.Tenant == "" || s.Tenant == c.Record.Tenant) {
-				if s.damaged[c.ID] = true; !s.Ledger.HasCrawl(c.ID) {
+				if s.damaged[c.ID] = true; !ledger.Ask(s.Ledger, (*rules.Crawls).Has, c.ID) {
 					s.add(c.ID)
 				} else {
 					s.found[c.ID] = c
 				}
-			} else if c.Record == nil && s.Tenant == "" && !s.Ledger.IsDiscarded(c.ID) { // The alert sends the operator here.
+			} else if c.Record == nil && s.Tenant == "" && !ledger.Ask(s.Ledger, (*rules.Catalog).IsDiscarded, c.ID) { // The alert sends the operator here.
 				s.damaged[c.ID] = true
 				s.add(c.ID)
 			}
@@ -207,7 +208,7 @@ func (s *search) searchLedger(ctx context.Context) error {
 }
 
 func (s *search) searchStore(ctx context.Context) error {
-	if s.Ledger.Catalog().GetOld() != wire.OldRecords_OLD_GONE {
+	if ledger.View(s.Ledger, (*rules.Catalog).Root).GetOld() != wire.OldRecords_OLD_GONE {
 		ids, horizon, err := s.oldIDs(ctx, s.Query)
 		if err = errors.Join(err, s.Ledger.Sync(ctx)); err != nil {
 			return err
@@ -232,7 +233,7 @@ func (s *search) searchStore(ctx context.Context) error {
 				return err
 			}
 			if len(row.Tags) > 0 && s.tags.Wants(row) && strings.Contains(string(row.Value), s.Name) {
-				if id := invert(lastPart(row.Key)); !s.Ledger.IsDeleted(id) {
+				if id := invert(lastPart(row.Key)); !ledger.Ask(s.Ledger, (*rules.Catalog).IsDeleted, id) {
 					s.add(id)
 					found++
 				}
@@ -303,7 +304,7 @@ func (s *search) readSome(ctx context.Context, ids []string) (crawls []ledger.Cr
 			sizes[i] = len(crawls[i].Record.GetSpec()) + len(strings.Join(crawls[i].Spec.Seeds, ""))
 		}
 		if err == nil {
-			crawls[i] = s.Ledger.Labelled(crawls[i], s.labels[ids[i]])
+			crawls[i] = ledger.View(s.Ledger, func(state *rules.State) ledger.Crawl { return state.Collections.Labelled(crawls[i], s.labels[ids[i]]) })
 		} else if errors.Is(err, pack.ErrDamaged) {
 			crawls[i] = ledger.Crawl{ID: ids[i]}
 		} else if !errors.Is(err, ledger.ErrNoCrawl) {

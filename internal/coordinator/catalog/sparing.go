@@ -18,6 +18,7 @@ import (
 	archiveindex "github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store/pack"
 )
 
@@ -27,8 +28,10 @@ const copiesReadAtOnce, copyPieceBytes = 16, 1 << 20
 func (x *exam) eachUnspared(ctx context.Context, c ledger.Crawl, keep func(*archiveindex.Entry)) error {
 	home := x.kept.Collections[c.ID]
 	pruning := x.captures(x.indexes, home).Pruning(x.kept.Idle[c.ID].Member, decodeTexts, func(other *collection.Capture) (bool, error) {
-		showsLess := x.Ledger.IsReleased(c.ID) && other.Secret && !x.Ledger.IsReleased(other.Crawl)
-		return !showsLess && x.Ledger.IsReliable(home.Id, other.Crawl, other.Payload(other.Crawl).Crawl), nil
+		showsLess := ledger.Ask(x.Ledger, (*rules.Accounts).IsReleased, c.ID) && other.Secret && !ledger.Ask(x.Ledger, (*rules.Accounts).IsReleased, other.Crawl)
+		return !showsLess && ledger.View(x.Ledger, func(s *rules.State) bool {
+			return s.Collections.IsReliable(home.Id, other.Crawl, other.Payload(other.Crawl).Crawl)
+		}), nil
 	}, x.successorsOf(ctx, c))
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(copiesReadAtOnce)
@@ -60,7 +63,7 @@ func (x *exam) eachUnspared(ctx context.Context, c ledger.Crawl, keep func(*arch
 // mere duplicate to whoever deletes or moves it. And they lie in the period of no block that may spare the run, whatever its URL.
 func (x *exam) successorsOf(ctx context.Context, run ledger.Crawl) collection.Filter {
 	var periods []archiveindex.Period
-	for _, block := range x.Ledger.Blocks(run.Record.Tenant) {
+	for _, block := range ledger.Ask(x.Ledger, (*rules.Accounts).Blocks, run.Record.Tenant) {
 		if p := archiveindex.PeriodOf(block.From, block.To); !p.Has(time.Unix(0, run.Record.Created)) || !p.Has(time.Unix(0, run.Record.Finished)) {
 			periods = append(periods, p)
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -22,7 +23,7 @@ func mendsUnnoted(c ledger.Crawl) bool {
 func (m *match) matchUnnoted(ctx context.Context) error {
 	var menders []string
 	var unread error
-	if !m.Ledger.IsUnlisted(m.crawl.ID) {
+	if !ledger.Ask(m.Ledger, (*rules.Collections).IsUnlisted, m.crawl.ID) {
 		menders, unread = m.unnotedMenders(ctx)
 	}
 	mended, unknown := m.unnotedMended(ctx)
@@ -103,7 +104,7 @@ func (m *match) unnotedMenders(ctx context.Context) (ids []string, _ error) {
 // formerHomes reads those of the collections that the crawl has left which still exist.
 func (m *match) formerHomes() (homes []*collection.Reader) {
 	for _, id := range m.left {
-		if index, err := m.Ledger.Index(id); err == nil {
+		if index, err := ledger.Ask2(m.Ledger, (*rules.Collections).Index, id); err == nil {
 			homes = append(homes, m.captures(m.indexes, index.Collection))
 		}
 	}

@@ -80,7 +80,9 @@ func (c *change) enterVanished(ctx context.Context, mayBeLost func(id string) bo
 	if err != nil {
 		return err
 	}
-	maps.DeleteFunc(folders, func(id string, _ store.Object) bool { return c.Ledger.HasCrawl(id) || c.Ledger.IsDeleted(id) })
+	maps.DeleteFunc(folders, func(id string, _ store.Object) bool {
+		return ledger.Ask(c.Ledger, (*rules.Crawls).Has, id) || ledger.Ask(c.Ledger, (*rules.Catalog).IsDeleted, id)
+	})
 	tombstones, err := Tombstones(ctx, c.Store, "", "")
 	for _, t := range tombstones {
 		delete(folders, t.ID)
@@ -106,7 +108,7 @@ func (c *change) enterFolder(ctx context.Context, id string, warc store.Object) 
 	charged, err := c.sealedBytes(ctx, id)
 	c.before[id] = nil
 	c.after[id] = &wire.CatalogEntry{Tenant: c.tenantIn(ctx, warc), Segment: unknownSegment, Charged: charged, Unlisted: true, Tags: []string{string(crawl.Finished)}}
-	if c.Ledger.IsKept(id) {
+	if ledger.Ask(c.Ledger, (*rules.Catalog).IsKept, id) {
 		c.hide(id)
 	}
 	return err
@@ -137,7 +139,7 @@ func (c Catalog) vanished(ctx context.Context) (map[string]*wire.CatalogEntry, e
 func (c Catalog) checkNoneVanished(ctx context.Context, tenant string) error {
 	entries, err := c.vanished(ctx)
 	for id, e := range entries {
-		if (e.Tenant == "" || e.Tenant == tenant) && !c.Ledger.IsDiscarded(id) {
+		if (e.Tenant == "" || e.Tenant == tenant) && !ledger.Ask(c.Ledger, (*rules.Catalog).IsDiscarded, id) {
 			return fmt.Errorf("the record of crawl %s is lost", id)
 		}
 	}
@@ -155,7 +157,7 @@ func (e *Editor) readopt(ctx context.Context) error {
 	if len(entries) == 0 || err != nil {
 		return err
 	}
-	rows, err := e.newChange(e.Ledger.Catalog(), e.Shape).unindexed(ctx, []store.Store{e.Store}, func(id string) bool { return entries[id] != nil })
+	rows, err := e.newChange(ledger.View(e.Ledger, (*rules.Catalog).Root), e.Shape).unindexed(ctx, []store.Store{e.Store}, func(id string) bool { return entries[id] != nil })
 	if len(rows) == 0 || err != nil {
 		return err
 	}

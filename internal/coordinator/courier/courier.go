@@ -31,6 +31,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/sys/lru"
 	"github.com/harborlight/fairshare/internal/sys/strict"
 	"github.com/harborlight/fairshare/internal/sys/wait"
@@ -75,7 +76,7 @@ func Run(ctx context.Context, term *ledger.Term, dialer *fetch.Dialer, secrets l
 	defer servers.Wait()
 	stops := map[string]context.CancelFunc{}
 	return wait.Every(ctx, pollInterval, func() error {
-		busy := term.BusyWebhooks()
+		busy := ledger.View(term.Ledger, (*rules.Webhooks).Busy)
 		for id, stop := range stops {
 			if !busy[id] { // Deleting a webhook ends its request, or a tenant could pile those up.
 				stop()
@@ -178,7 +179,9 @@ func (c *courier) serve(ctx context.Context, id string) {
 			failure = ""
 		}
 		// Going on without the ledger would send the same events again and again.
-		_ = wait.Retry(ctx, nil, func() error { return c.term.NoteDelivery(ctx, id, events[:n], failure) }) // it fails only if ctx ends
+		_ = wait.Retry(ctx, nil, func() error {
+			return c.term.Update(ctx, func(s *rules.State, t *rules.Tx) { s.Webhooks.NoteDelivery(t, id, events[:n], failure) })
+		}) // it fails only if ctx ends
 	}
 }
 

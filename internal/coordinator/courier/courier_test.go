@@ -21,6 +21,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -213,7 +214,7 @@ func TestRefusedEventsHoldUpOnlyTheirOwnCrawlsAndAreNotLost(t *testing.T) {
 		want := func(after time.Duration, crawls, pending int) {
 			t.Helper()
 			time.Sleep(after)
-			now := must(l.Webhook(ctx, hook.Id))
+			now := must(ledger.Read(ctx, l, func(s *rules.State) (ledger.Webhook, error) { return s.Webhooks.Get(hook.Id) }))
 			mu.Lock()
 			defer mu.Unlock()
 			if len(received) != crawls || now.Pending != pending || (now.Status.GetError() != "") != (pending > 0) || refusals > 100 {

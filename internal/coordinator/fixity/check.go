@@ -13,6 +13,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -147,7 +148,7 @@ func (b *batch) end(ctx context.Context, walked error) error {
 		err = walked
 	}
 	if b.found.Restored+b.found.Mended > 0 {
-		err = errors.Join(err, b.Term.CountRepairs(ctx, b.found))
+		err = errors.Join(err, b.Term.Update(ctx, func(s *rules.State, t *rules.Tx) { s.Checks.CountRepairs(t, b.found) }))
 	}
 	return err
 }
@@ -201,7 +202,7 @@ func (b *batch) check(c ledger.Crawl, o archive.Object) (*wire.Findings, error) 
 		}
 	default:
 		b.complain(b.ctx, "mend the replica", errors.Join(failure, b.revokeReceipts(b.ctx, c.ID)))
-		return found, errors.Join(b.Term.OweReplica(b.ctx, c.ID), b.leaveUnchecked(c.ID))
+		return found, errors.Join(b.Term.Update(b.ctx, func(s *rules.State, t *rules.Tx) { s.Checks.OweReplica(t, c.ID) }), b.leaveUnchecked(c.ID))
 	}
 	return found, nil
 }
@@ -211,7 +212,7 @@ func (b *batch) leaveUnchecked(id string) error {
 	if _, noted := b.unchecked.LoadOrStore(id, true); noted {
 		return nil
 	}
-	return b.Term.SetUnchecked(b.ctx, id, true)
+	return b.Term.Update(b.ctx, func(s *rules.State, t *rules.Tx) { s.Checks.SetUnchecked(t, id, true) })
 }
 
 // repair writes an object again, unless a doubt proves unfounded. If it fails for lack of a piece, it returns that.
@@ -259,7 +260,7 @@ func (b *batch) needs(ctx context.Context, c ledger.Crawl, object string) (bool,
 	if err := b.Ledger.Sync(ctx); err != nil {
 		return true, err
 	}
-	mayBePruned := c.Record.GetSchedule() != "" && !b.Ledger.HasCrawl(c.ID) // Its mark may have retired.
+	mayBePruned := c.Record.GetSchedule() != "" && !ledger.Ask(b.Ledger, (*rules.Crawls).Has, c.ID) // Its mark may have retired.
 	if time.Since(b.began) < freshFor && !b.Ledger.IsGone(c.ID) && !mayBePruned {
 		return true, nil
 	}
@@ -323,9 +324,9 @@ func (b *batch) confirm(c ledger.Crawl, suspects archive.Object, unrepaired erro
 
 // forgetDamage takes a sound object out of its crawl's warning. Upkeep would do so too, but later.
 func (b *batch) forgetDamage(id, object string) error {
-	for _, place := range b.Ledger.Damage(id) {
+	for _, place := range ledger.Ask(b.Ledger, (*rules.Checks).Damage, id) {
 		if place.Object == object && archive.IsSound(b.ctx, b.Store, place) {
-			return b.Term.ForgetDamage(b.ctx, id, place)
+			return b.Term.Update(b.ctx, func(s *rules.State, t *rules.Tx) { s.Checks.ForgetDamage(t, id, place) })
 		}
 	}
 	return nil

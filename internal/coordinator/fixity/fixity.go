@@ -21,6 +21,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 )
@@ -85,9 +86,9 @@ func Run(ctx context.Context, cfg Config) error {
 	k.repeat(ctx, "find the crawls that rely on a damaged one", (&spreader{k, map[string]spreading{}}).step)
 	if cfg.Replica != nil {
 		k.startReplicating(ctx)
-	} else if r, revision := k.Ledger.Replica(); r != nil {
+	} else if r, revision := ledger.View2(k.Ledger, (*rules.Checks).Replica); r != nil {
 		k.Log.Warn("this coordinator has no --replica, so the cluster's is no longer kept", "replica", r.Store)
-		k.complain(ctx, "forget the replica", k.Term.SetReplica(ctx, nil, revision))
+		k.complain(ctx, "forget the replica", k.Term.Update(ctx, func(s *rules.State, t *rules.Tx) { s.Checks.SetReplica(t, nil, revision) }))
 	}
 	<-ctx.Done()
 	// A folder on a server that has gone can hang for ever, and the next term must not wait for that.

@@ -11,6 +11,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -26,7 +28,7 @@ func (k *keeper) roundTime() time.Duration { return k.Period - k.Period/10 }
 func (k *keeper) keepPatrolling(ctx context.Context) {
 	rest := min(k.Period/stretches, time.Minute) // so that a step is worth its transaction
 	pause := rest
-	if k.Ledger.Patrol() != nil { // Its deadline may be that of another period.
+	if ledger.View(k.Ledger, (*rules.Checks).Patrol) != nil { // Its deadline may be that of another period.
 		pause = min(rest, lookInterval)
 	}
 	for wait.Sleep(ctx, pause) {
@@ -42,11 +44,11 @@ func (k *keeper) keepPatrolling(ctx context.Context) {
 
 // patrol checks what is due, for one turn, and returns when more will be.
 func (k *keeper) patrol(ctx context.Context) (next time.Time, _ error) {
-	was := k.Ledger.Patrol()
+	was := ledger.View(k.Ledger, (*rules.Checks).Patrol)
 	p := proto.CloneOf(was)
 	if was.GetEnded() && was.Deadline != was.Began+int64(k.Period) { // The period has changed.
 		p.Deadline = p.Began + int64(k.Period)
-		return time.Now(), k.Term.SetPatrol(ctx, p)
+		return time.Now(), k.Term.Update(ctx, func(s *rules.State, t *rules.Tx) { s.Checks.SetPatrol(t, p) })
 	}
 	if was == nil || was.Ended {
 		if next, err := k.nextRound(ctx, was); err != nil || time.Now().Before(next) {
@@ -54,7 +56,7 @@ func (k *keeper) patrol(ctx context.Context) (next time.Time, _ error) {
 		}
 		p = &wire.Patrol{Began: time.Now().UnixNano(), Earlier: was.GetPassed()}
 		if p.Deadline = p.WaitingSince("") + int64(k.Period); was == nil { // If it never gets further, that is seen as overdue.
-			return next, k.Term.SetPatrol(ctx, p)
+			return next, k.Term.Update(ctx, func(s *rules.State, t *rules.Tx) { s.Checks.SetPatrol(t, p) })
 		}
 	}
 	b := k.newBatch(ctx)
@@ -71,7 +73,7 @@ func (k *keeper) patrol(ctx context.Context) (next time.Time, _ error) {
 	if proto.Equal(p, was) {
 		return next, nil
 	}
-	return next, k.Term.SetPatrol(ctx, p)
+	return next, k.Term.Update(ctx, func(s *rules.State, t *rules.Tx) { s.Checks.SetPatrol(t, p) })
 }
 
 // nextRound lets the first round end when the oldest crawl's period does.
@@ -90,7 +92,7 @@ func (k *keeper) nextRound(ctx context.Context, last *wire.Patrol) (time.Time, e
 // advance adds the items that are due. It returns the position of the last, and when the next is due.
 func (b *batch) advance(p *wire.Patrol) (position string, next time.Time, _ error) {
 	position = p.Position()
-	total := float64(max(b.Ledger.SealedBytes(), 1))
+	total := float64(max(ledger.View(b.Ledger, (*rules.Storage).SealedBytes), 1))
 	resumed, key, _ := strings.Cut(position, "/")
 	isOver := func() bool { return position != p.Position() && time.Since(b.began) > turnTime }
 	for from := resumed; !isOver(); {

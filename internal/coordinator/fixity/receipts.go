@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -48,7 +49,7 @@ func (k *keeper) distrust(ctx context.Context, id string) error {
 	} else if err := k.replica.answers(ctx); err != nil { // A folder that is not mounted lists none.
 		return err
 	}
-	return k.Term.SetUnchecked(ctx, id, false)
+	return k.Term.Update(ctx, func(s *rules.State, t *rules.Tx) { s.Checks.SetUnchecked(t, id, false) })
 }
 
 // copy goes on until about a time with the items that have no receipt, and are not known to be there. It copies all

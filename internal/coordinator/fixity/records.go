@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -36,6 +37,6 @@ func (r *replicator) checkRecords(ctx context.Context) error {
 func (r *replicator) mirror() catalog.Mirror {
 	return catalog.Mirror{Catalog: r.catalog, Replica: r.replica, AwaitBackup: r.Term.AwaitBackup, Restored: func(ctx context.Context, segment string) error {
 		r.Log.Warn("an object was damaged or missing, and has been restored", "object", segment)
-		return r.Term.CountRepairs(ctx, &wire.Findings{Restored: 1})
+		return r.Term.Update(ctx, func(s *rules.State, t *rules.Tx) { s.Checks.CountRepairs(t, &wire.Findings{Restored: 1}) })
 	}}
 }

@@ -63,7 +63,7 @@ func (k *keeper) startReplicating(ctx context.Context) {
 		keeper: k, leash: newLeash(k.Replica.Store), copiers: k.newCrew("bring the replica up to date"), restorers: k.newCrew("restore a damaged object"),
 		copied: map[string]rules.Copyables{}, resting: map[string]time.Time{}, waiting: map[string]time.Time{}, tried: map[string]time.Time{},
 	}
-	if record, _ := k.Ledger.Replica(); record.GetBehindSince() != 0 {
+	if record, _ := ledger.View2(k.Ledger, (*rules.Checks).Replica); record.GetBehindSince() != 0 {
 		r.inherited = time.Unix(0, record.BehindSince)
 	}
 	r.owned = newOwnedReplica(k.Store, r.leash)
@@ -94,7 +94,7 @@ func (o Options) identity() (string, error) {
 
 // ReplicaInUse returns nil if nothing has been copied to a replica. It fails if that does not answer, or is another copy's.
 func (o Options) ReplicaInUse(ctx context.Context, l *ledger.Ledger, home store.Store) (store.Store, error) {
-	if record, _ := l.Replica(); o.Replica == nil || record.GetStore() != o.Replica.Name || !record.Claimed {
+	if record, _ := ledger.View2(l, (*rules.Checks).Replica); o.Replica == nil || record.GetStore() != o.Replica.Name || !record.Claimed {
 		return nil, nil
 	}
 	if err := o.answers(ctx, o.Replica.Store); err != nil {
@@ -137,9 +137,11 @@ func (r *replicator) connect(ctx context.Context) error {
 	if r.second() != nil && time.Since(r.probed) < probeInterval {
 		return nil
 	}
-	record, revision := r.Ledger.Replica()
+	record, revision := ledger.View2(r.Ledger, (*rules.Checks).Replica)
 	if record.GetStore() != r.Replica.Name {
-		return r.Term.SetReplica(ctx, &wire.Replica{Store: r.Replica.Name}, revision)
+		return r.Term.Update(ctx, func(s *rules.State, t *rules.Tx) {
+			s.Checks.SetReplica(t, &wire.Replica{Store: r.Replica.Name}, revision)
+		})
 	}
 	r.await("")
 	identity, err := r.identity()
@@ -166,7 +168,7 @@ func (r *replicator) connect(ctx context.Context) error {
 }
 
 func (r *replicator) edit(ctx context.Context, change func(*wire.Replica)) error {
-	was, revision := r.Ledger.Replica()
+	was, revision := ledger.View2(r.Ledger, (*rules.Checks).Replica)
 	if was == nil {
 		return nil
 	}
@@ -174,7 +176,7 @@ func (r *replicator) edit(ctx context.Context, change func(*wire.Replica)) error
 	if change(record); proto.Equal(record, was) {
 		return nil
 	}
-	return r.Term.SetReplica(ctx, record, revision)
+	return r.Term.Update(ctx, func(s *rules.State, t *rules.Tx) { s.Checks.SetReplica(t, record, revision) })
 }
 
 // await notes that the replica is behind with a crawl, or with all if the id is empty, until arrived is called.
@@ -214,7 +216,7 @@ func (r *replicator) noteLag(ctx context.Context) error {
 
 // follow copies what the crawls in the ledger have sealed, and pays debts.
 func (r *replicator) follow(ctx context.Context) error {
-	sealed, debts := r.Ledger.Copyables(), r.Ledger.SomeDebts(debtsAtOnce)
+	sealed, debts := ledger.View(r.Ledger, (*rules.Checks).Copyables), ledger.Ask(r.Ledger, (*rules.Checks).SomeDebts, debtsAtOnce)
 	r.mu.Lock()
 	maps.DeleteFunc(r.copied, func(id string, _ rules.Copyables) bool { return sealed[id].Equal(rules.Copyables{}) })
 	maps.DeleteFunc(r.resting, func(_ string, until time.Time) bool { return time.Now().After(until) })
@@ -243,7 +245,7 @@ func (r *replicator) follow(ctx context.Context) error {
 			}
 			err := r.update(ctx, id, debt.Deleted, time.Now().Add(turnTime))
 			if err == nil && owed {
-				err = r.Term.DropDebt(ctx, debt)
+				err = r.Term.Update(ctx, func(s *rules.State, t *rules.Tx) { t.Drop(debt.Key) })
 			}
 			if errors.Is(err, errPause) {
 				return nil
@@ -281,7 +283,7 @@ func (r *replicator) update(ctx context.Context, id string, deleted bool, end ti
 	r.mu.Lock()
 	r.copied[id] = rules.CopyablesOf(c.Head, c.Files)
 	r.mu.Unlock()
-	if (r.Ledger.IsKept(id) || c.Kept != nil) && !r.Ledger.HasCrawl(id) && len(r.Ledger.Damage(id)) == 0 { // Its old files may have what the new ones have lost.
+	if (ledger.Ask(r.Ledger, (*rules.Catalog).IsKept, id) || c.Kept != nil) && !ledger.Ask(r.Ledger, (*rules.Crawls).Has, id) && len(ledger.Ask(r.Ledger, (*rules.Checks).Damage, id)) == 0 { // Its old files may have what the new ones have lost.
 		return r.prune(ctx, id)
 	}
 	return nil
@@ -318,7 +320,7 @@ func (r *replicator) prune(ctx context.Context, id string) error {
 
 // leaveOwed lets the filling pass a crawl. The lag shows that before the filling can end.
 func (r *replicator) leaveOwed(ctx context.Context, id string) error {
-	if err := r.Term.OweReplica(ctx, id); err != nil {
+	if err := r.Term.Update(ctx, func(s *rules.State, t *rules.Tx) { s.Checks.OweReplica(t, id) }); err != nil {
 		return err
 	}
 	r.mu.Lock()
@@ -332,7 +334,7 @@ func (r *replicator) leaveOwed(ctx context.Context, id string) error {
 // fill goes through the catalog, and through the deletions that the cluster remembers.
 func (r *replicator) fill(ctx context.Context) error {
 	for {
-		was, _ := r.Ledger.Replica()
+		was, _ := ledger.View2(r.Ledger, (*rules.Checks).Replica)
 		if was == nil || was.Filled {
 			return nil
 		}
@@ -342,11 +344,11 @@ func (r *replicator) fill(ctx context.Context) error {
 		}
 		deleted := map[string]bool{}
 		for _, c := range page.Crawls {
-			if !r.Ledger.HasCrawl(c.ID) {
+			if !ledger.Ask(r.Ledger, (*rules.Crawls).Has, c.ID) {
 				deleted[c.ID] = false
 			}
 		}
-		for id := range r.Ledger.Deletions() { // before the tombstones, which take their place
+		for id := range ledger.View(r.Ledger, (*rules.Catalog).Deletions) { // before the tombstones, which take their place
 			if was.From <= id && (id < page.Next || page.Next == "") {
 				deleted[id] = true
 			}

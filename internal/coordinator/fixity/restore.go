@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 )
 
@@ -23,7 +25,7 @@ func (r *replicator) restore(ctx context.Context) error {
 	r.mu.Lock()
 	maps.DeleteFunc(r.tried, func(_ string, at time.Time) bool { return time.Since(at) > restoreRest })
 	r.mu.Unlock()
-	for _, id := range r.Ledger.SomeDamaged(crawlsAtOnce) {
+	for _, id := range ledger.Ask(r.Ledger, (*rules.Checks).SomeDamaged, crawlsAtOnce) {
 		if names := r.untried(id); len(names) > 0 {
 			r.restorers.start(ctx, id, func() error { return r.restoreSome(ctx, id, names) })
 		}
@@ -32,7 +34,7 @@ func (r *replicator) restore(ctx context.Context) error {
 }
 
 func (r *replicator) untried(id string) (names []string) {
-	places := r.Ledger.Damage(id)
+	places := ledger.Ask(r.Ledger, (*rules.Checks).Damage, id)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, place := range places {
@@ -57,7 +59,7 @@ func (r *replicator) restoreSome(ctx context.Context, id string, names []string)
 		})
 	}
 	if err = b.end(ctx, err); err == nil && b.found.Restored > 0 {
-		err = r.Ledger.AskToVerify(ctx, id, c.Record.Tenant)
+		err = r.Ledger.Update(ctx, func(s *rules.State, t *rules.Tx) error { return s.Checks.AskToVerify(t, id, c.Record.Tenant) })
 	}
 	if err = errors.Join(err, r.replica.answers(ctx)); err != nil {
 		return err
@@ -77,8 +79,8 @@ func (r *replicator) restoreSome(ctx context.Context, id string, names []string)
 
 // matchDeleted finds the references to a deleted crawl, so that it need not wait for room in the store before it can go.
 func (r *replicator) matchDeleted(ctx context.Context, id string) error {
-	read := r.Ledger.DueMatch(id)
-	if read == nil || !r.Ledger.IsKept(id) {
+	read := ledger.Ask(r.Ledger, (*rules.Collections).DueMatch, id)
+	if read == nil || !ledger.Ask(r.Ledger, (*rules.Catalog).IsKept, id) {
 		return nil
 	}
 	_, err := r.catalog.Match(ctx, id, read, archive.NewIndex(withCopy{r.Store, r.leash}, matchedIndexBytes))

@@ -43,19 +43,19 @@ func (k *keeper) neededRuns(ctx context.Context, c ledger.Crawl) (map[string]*ar
 		}
 		return runs[id]
 	}
-	if k.Ledger.IsUnlisted(c.ID) { // It has only what others need.
+	if ledger.Ask(k.Ledger, (*rules.Collections).IsUnlisted, c.ID) { // It has only what others need.
 		return runs, nil
 	}
 	if c.Spec.IsImport() && crawl.State(c.Record.State).Ended() {
 		foundAll, err := k.catalog.EachOriginal(ctx, c, k.indexes, func(original index.Place) { of(original.Crawl).Add(original) })
-		for from := range k.Ledger.ReferencesFrom(c.ID) {
+		for from := range ledger.Ask(k.Ledger, (*rules.Collections).ReferencesFrom, c.ID) {
 			if !foundAll { // The others may lie anywhere in it.
 				of(from).Add(index.Place{Length: math.MaxInt64})
 			}
 		}
 		return runs, err
 	}
-	for from, reference := range k.Ledger.ReferencesFrom(c.ID) {
+	for from, reference := range ledger.Ask(k.Ledger, (*rules.Collections).ReferencesFrom, c.ID) {
 		of(from).AddAll(reference.Embeds)
 	}
 	parts := []ledger.Crawl{c}
@@ -119,7 +119,7 @@ func isOfSource(id string, place *wire.Ref) bool {
 
 // harms returns the damaged places of a source that matter.
 func (k *keeper) harms(s source) (places []*wire.Ref) {
-	known := k.Ledger.Damage(s.ID)
+	known := ledger.Ask(k.Ledger, (*rules.Checks).Damage, s.ID)
 	for _, place := range known {
 		if strings.HasPrefix(place.Object, archive.Folder(s.ID)) && (s.supplies(place.Object) || rules.HasUnnamedDamage(known)) {
 			places = append(places, place)
@@ -149,7 +149,7 @@ func (k *keeper) adoptDamage(ctx context.Context, id string) error {
 		return slices.ContainsFunc(places, func(p *wire.Ref) bool { return p.Object == place.Object })
 	}
 	var failed error
-	noted, knowsAll := k.Ledger.Damage(id), !pack.IsDamage(err)
+	noted, knowsAll := ledger.Ask(k.Ledger, (*rules.Checks).Damage, id), !pack.IsDamage(err)
 	for _, place := range harms {
 		if !among(noted, place) {
 			failed = errors.Join(failed, k.Ledger.NoteDamage(ctx, id, place))
@@ -157,7 +157,7 @@ func (k *keeper) adoptDamage(ctx context.Context, id string) error {
 	}
 	for _, place := range noted {
 		if knowsAll && isOfSource(id, place) && !among(harms, place) {
-			failed = errors.Join(failed, k.Term.ForgetDamage(ctx, id, place))
+			failed = errors.Join(failed, k.Term.Update(ctx, func(s *rules.State, t *rules.Tx) { s.Checks.ForgetDamage(t, id, place) }))
 		}
 	}
 	return failed
@@ -175,10 +175,10 @@ type spreading struct {
 }
 
 func (s *spreader) step(ctx context.Context) (failed error) {
-	for _, id := range slices.AppendSeq(s.Ledger.DamagedCrawls(), maps.Keys(s.spread)) {
+	for _, id := range slices.AppendSeq(ledger.View(s.Ledger, (*rules.Checks).DamagedCrawls), maps.Keys(s.spread)) {
 		c, _ := s.Ledger.CachedCrawl(id)
-		places, gaps, began := s.Ledger.Damage(id), c.Head.GetGaps(), time.Now()
-		damage := fmt.Sprint(len(gaps), s.Ledger.IsKept(id))
+		places, gaps, began := ledger.Ask(s.Ledger, (*rules.Checks).Damage, id), c.Head.GetGaps(), time.Now()
+		damage := fmt.Sprint(len(gaps), ledger.Ask(s.Ledger, (*rules.Catalog).IsKept, id))
 		for _, place := range places {
 			damage += place.Object
 		}
@@ -213,7 +213,7 @@ func (s *spreader) passOn(ctx context.Context, id string, places []*wire.Ref, ha
 
 // forgetThinned takes from a deleted crawl's places those that it no longer keeps. No list would show why the alert goes on.
 func (s *spreader) forgetThinned(ctx context.Context, id string, places []*wire.Ref) error {
-	if s.Ledger.HasCrawl(id) {
+	if ledger.Ask(s.Ledger, (*rules.Crawls).Has, id) {
 		return nil
 	}
 	c, err := s.catalog.Needed(ctx, "", id)
@@ -225,7 +225,7 @@ func (s *spreader) forgetThinned(ctx context.Context, id string, places []*wire.
 	}
 	for _, place := range places {
 		if err == nil && !kept[place.Object] {
-			err = s.Term.ForgetDamage(ctx, id, place)
+			err = s.Term.Update(ctx, func(state *rules.State, t *rules.Tx) { state.Checks.ForgetDamage(t, id, place) })
 		}
 	}
 	if isOutOfReach(err) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -20,7 +21,7 @@ const (
 )
 
 func (k *keeper) startVerifying(ctx context.Context, verifiers *crew) {
-	for _, tenant := range k.Ledger.VerifyingTenants() {
+	for _, tenant := range ledger.View(k.Ledger, (*rules.Checks).VerifyingTenants) {
 		verifiers.start(ctx, tenant, func() (err error) {
 			for end, more := time.Now().Add(turnTime), true; more && err == nil && time.Now().Before(end); {
 				more, err = k.verify(ctx, tenant, end)
@@ -64,7 +65,7 @@ func (k *keeper) verify(ctx context.Context, tenant string, end time.Time) (bool
 	if check.Findings = was.Findings.Plus(b.found); ended && check.Findings.Damaged+check.Findings.Cold == 0 && pack.AllSealed(c.Head) {
 		k.complain(ctx, "clear a sound crawl", k.clear(ctx, id))
 	}
-	return true, k.Term.AdvanceCheck(ctx, id, tenant, check, ended)
+	return true, k.Term.Update(ctx, func(s *rules.State, t *rules.Tx) { s.Checks.AdvanceCheck(t, id, tenant, check, ended) })
 }
 
 // addWithSources adds a crawl's items after a key, and then what it needs of its sources. It tells reach of each item's key first.
@@ -102,10 +103,10 @@ func (b *batch) addWithSources(c ledger.Crawl, from string, reach func(key strin
 
 // clear lets later crawls use a sound one's pages again. A table that a reader has made is no loss: the next makes another.
 func (k *keeper) clear(ctx context.Context, id string) error {
-	for _, place := range k.Ledger.Damage(id) {
+	for _, place := range ledger.Ask(k.Ledger, (*rules.Checks).Damage, id) {
 		if !archive.IsLateTable(place.Object) {
 			return nil
-		} else if err := k.Term.ForgetDamage(ctx, id, place); err != nil {
+		} else if err := k.Term.Update(ctx, func(s *rules.State, t *rules.Tx) { s.Checks.ForgetDamage(t, id, place) }); err != nil {
 			return err
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/gate"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/timing"
@@ -52,21 +53,27 @@ func newGatekeeper(l *ledger.Ledger, term *ledger.Term, leases []*wire.LeaseReco
 	}
 	k := &gatekeeper{
 		ledger: l, term: term, timer: time.NewTimer(0), ended: make(chan struct{}), saved: make(chan struct{}),
-		gate: gate.New(time.Now(), term.Epoch, ids, l.LastLeave()), bells: map[string]chan struct{}{},
+		gate: gate.New(time.Now(), term.Epoch, ids, ledger.View(l, (*rules.Workers).LastLeave)), bells: map[string]chan struct{}{},
 		inventoryDue: wait.NewSignal(), calls: gateCalls{waiting: wait.NewSignal()},
 	}
-	k.gate.MaxWidth, k.gate.Tenant = min(cmp.Or(maxWidth, gate.DefaultMaxWidth), gate.MaxWidth), l.TenantOf
-	k.gate.FrozenUntil = l.FrozenUntil
-	switch hosts, ok := term.Inherited(); {
+	k.gate.MaxWidth, k.gate.Tenant = min(cmp.Or(maxWidth, gate.DefaultMaxWidth), gate.MaxWidth), func(id string) (string, int) {
+		return ledger.Ask2(l, (*rules.Crawls).TenantOf, id)
+	}
+	k.gate.FrozenUntil = func(crawl string) time.Time {
+		return ledger.Ask(l, (*rules.Crawls).FrozenUntil, crawl)
+	}
+	switch hosts, ok := ledger.Ask2(term.Ledger, (*rules.Hosts).Inherited, term.Term); {
 	case ok && !term.IsFirst():
 		k.gate.Inherit(hosts)
 	case ok && !starved: // Otherwise every host waits for every lease.
 		k.gate.InheritAcrossRestart(hosts)
 	}
-	k.gate.Doubt(l.Reloaded())
+	k.gate.Doubt(ledger.View(l, (*rules.Workers).Reloaded))
 	k.updatePolicies()
 	k.updateNotBackedUp()
-	k.do(func(now time.Time) { k.gate.Restore(now, term.Notes()) })
+	k.do(func(now time.Time) {
+		k.gate.Restore(now, ledger.View(term.Ledger, (*rules.Hosts).Notes))
+	})
 	return k
 }
 
@@ -110,7 +117,7 @@ func (k *gatekeeper) ringLocked(lease string) {
 
 // updateNotBackedUp must be called after leases are read, and before they join.
 func (k *gatekeeper) updateNotBackedUp() {
-	leases := k.ledger.LeasesNotBackedUp()
+	leases := ledger.View(k.ledger, (*rules.Workers).LeasesNotBackedUp)
 	k.do(func(now time.Time) { k.gate.SetNotBackedUp(now, leases) })
 }
 
@@ -205,7 +212,7 @@ func (k *gatekeeper) run(ctx context.Context) error {
 
 // updatePolicies tells the gate how the operator's settings have changed.
 func (k *gatekeeper) updatePolicies() <-chan struct{} {
-	stored, changed := k.ledger.Hosts()
+	stored, changed := ledger.View2(k.ledger, (*rules.Hosts).List)
 	policies := make(map[string]*wire.HostRecord, len(stored))
 	for spelt, p := range stored { // Earlier releases kept a final dot.
 		if name := gate.HostName(spelt); name == spelt || stored[name] == nil {
@@ -235,7 +242,7 @@ func (k *gatekeeper) keepNotes(ctx context.Context) error {
 	return wait.Every(ctx, noteInterval, func() error {
 		if now := time.Now(); now.Sub(purged) >= purgeInterval {
 			purged = now
-			for host, note := range k.term.Notes() {
+			for host, note := range ledger.View(k.term.Ledger, (*rules.Hosts).Notes) {
 				if unsaved[host] == nil && note.Expires < now.UnixNano() {
 					unsaved[host] = nil
 				}
@@ -267,9 +274,13 @@ func (k *gatekeeper) keepInventory(ctx context.Context) error {
 			continue
 		}
 		next := time.Now().Add(inventoryPace)
-		err := k.term.SaveInventory(ctx, serial, change.Hosts, change.Fresh)
+		err := k.term.Update(ctx, func(s *rules.State, t *rules.Tx) {
+			s.Hosts.SaveInventory(t, k.term.Term, serial, change.Hosts, change.Fresh)
+		})
 		for errors.Is(err, ledger.ErrUnavailable) && wait.Sleep(ctx, noteInterval) {
-			err = k.term.SaveInventory(ctx, serial, change.Hosts, change.Fresh)
+			err = k.term.Update(ctx, func(s *rules.State, t *rules.Tx) {
+				s.Hosts.SaveInventory(t, k.term.Term, serial, change.Hosts, change.Fresh)
+			})
 		}
 		if err != nil {
 			return err

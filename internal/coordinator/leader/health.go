@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/coordinator/health"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/wire/timing"
 )
@@ -40,9 +41,9 @@ func (l *leader) judgeWorkers(ctx context.Context) error {
 
 func (l *leader) carryOut(ctx context.Context, v health.Verdict) (err error) {
 	if v.Action == health.Dismiss {
-		err = l.term.Dismiss(ctx, v.Lease.Id)
+		err = l.term.Update(ctx, func(s *rules.State, t *rules.Tx) { s.Workers.Dismiss(t, v.Lease.Id) })
 	} else {
-		err = l.term.Bar(ctx, v.Lease.Id, v.Action == health.Bar)
+		err = l.term.Update(ctx, func(s *rules.State, t *rules.Tx) { s.Workers.Bar(t, v.Lease.Id, v.Action == health.Bar) })
 	}
 	switch log := l.log.With("worker", v.Lease.Name); {
 	case err != nil:

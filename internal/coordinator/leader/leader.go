@@ -23,6 +23,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/health"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -79,7 +80,7 @@ func (s *Service) lead(ctx context.Context) error {
 	}
 	log := s.cfg.Log.With("epoch", term.Epoch)
 	tasks, ctx := errgroup.WithContext(ctx)
-	leases, _ := s.cfg.Ledger.Leases()
+	leases, _ := ledger.View2(s.cfg.Ledger, (*rules.Workers).Leases)
 	ownStore := &storeWatch{checkStore: s.cfg.CheckStore}
 	shares := newShares(cmp.Or(s.cfg.WarmRate, DefaultWarmRate))
 	l := &leader{
@@ -145,7 +146,7 @@ func (l *leader) updateLeases() <-chan struct{} {
 	l.updating.Lock()
 	defer l.updating.Unlock()
 	known := *l.leases.Load()
-	records, changed := l.ledger.Leases()
+	records, changed := ledger.View2(l.ledger, (*rules.Workers).Leases)
 	l.gate.updateNotBackedUp()
 	leases := make(map[string]*wire.LeaseRecord, len(records))
 	for _, record := range records {
@@ -181,7 +182,7 @@ func (l *leader) ensureJoined(ctx context.Context, lease string) error {
 	if err := l.ledger.Sync(ctx); err != nil {
 		return err
 	}
-	records, _ := l.ledger.Leases()
+	records, _ := ledger.View2(l.ledger, (*rules.Workers).Leases)
 	if slices.ContainsFunc(records, func(r *wire.LeaseRecord) bool { return r.Lease.Id == lease }) { // A worker whose lease has ended keeps calling, which must cost the gate nothing.
 		l.updateLeases()
 	}

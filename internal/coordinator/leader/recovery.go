@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
@@ -23,7 +25,7 @@ const (
 // delegateCollecting asks the other coordinators in turn for a pass of the garbage collector, which reads
 // and deletes about two objects a second for each worker. The leader makes the pass only if none of them can.
 func (s *Service) delegateCollecting(ctx context.Context) error {
-	leases, _ := s.cfg.Ledger.Leases()
+	leases, _ := ledger.View2(s.cfg.Ledger, (*rules.Workers).Leases)
 	s.background.Reserve(len(leases) / workersPerCall)
 	for _, address := range s.cfg.Others {
 		bounded, cancel := context.WithTimeout(ctx, generationsPerPass*s.cfg.Upkeep.CollectEvery)
@@ -41,7 +43,7 @@ func (s *Service) Collect(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go s.yieldToRecovery(ctx) // it ends with ctx
-	leases, _ := s.cfg.Ledger.Leases()
+	leases, _ := ledger.View2(s.cfg.Ledger, (*rules.Workers).Leases)
 	s.background.Reserve(len(leases) / workersPerCall)
 	return s.collector.Collect(ctx)
 }
@@ -55,7 +57,7 @@ func (s *Service) yieldToRecovery(ctx context.Context) error {
 		if time.Since(last) < 2*yieldTime {
 			return nil
 		}
-		if n := s.cfg.Ledger.HeldBySilent(); n >= manyOrphans {
+		if n := ledger.Ask(s.cfg.Ledger, (*rules.Workers).HeldBySilent, time.Now()); n >= manyOrphans {
 			s.cfg.Log.Warn("holding upkeep back, as many crawls may have to resume", "crawls", n, "for", yieldTime)
 			last = time.Now()
 			s.background.Yield(yieldTime)

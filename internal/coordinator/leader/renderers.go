@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/timing"
@@ -57,8 +59,8 @@ func (r *renderers) live(knownFor time.Duration) (live []*wire.RendererReport) {
 // undoes that, since it may be an outage of any length. Only the operator can, and that order is carried out once.
 func (l *leader) noteRenderers(ctx context.Context, forget *atomic.Bool) error {
 	return wait.Every(ctx, planInterval, func() error {
-		has := len(l.renderers.live(0)) > 0 || l.term.HasRenderers() && !forget.Load()
-		if has == l.term.HasRenderers() || l.term.SetHasRenderers(ctx, has) == nil { // or it is tried again
+		has := len(l.renderers.live(0)) > 0 || ledger.View(l.term.Ledger, (*rules.Workers).HasRenderers) && !forget.Load()
+		if has == ledger.View(l.term.Ledger, (*rules.Workers).HasRenderers) || l.term.Update(ctx, func(s *rules.State, t *rules.Tx) { s.Workers.SetHasRenderers(t, has) }) == nil { // or it is tried again
 			forget.Store(false)
 		}
 		return nil

@@ -13,6 +13,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/fixity"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -101,7 +102,7 @@ func (s *Service) Report(ctx context.Context, usage *wire.Usage) (*wire.Grants, 
 	for _, r := range l.renderers.live(0) {
 		grants.Renderers = append(grants.Renderers, r.Address)
 	}
-	grants.HasRenderers = len(grants.Renderers) > 0 || l.term.HasRenderers()
+	grants.HasRenderers = len(grants.Renderers) > 0 || ledger.View(l.term.Ledger, (*rules.Workers).HasRenderers)
 	return grants, nil
 }
 

@@ -98,7 +98,9 @@ func (r *request) showCollections() error {
 	var listed []fields
 	read := ledger.BeginRead(r.cfg.Ledger, rules.Shown{Subjects: []rules.Subject{{Topic: rules.TopicPublished}}})
 	for after := ""; ; {
-		some, err := r.cfg.Ledger.Collections(r.ctx, "", after, collectionsListed)
+		some, err := ledger.Read(r.ctx, r.cfg.Ledger, func(s *rules.State) ([]ledger.Collection, error) {
+			return s.Collections.List("", after, collectionsListed), nil
+		})
 		if err = cmp.Or(err, r.cfg.Ledger.CheckContact(), read.Confirm(r.ctx, func() {}), r.account.pay(r.ctx, time.Duration(len(some))*listedCost)); err != nil {
 			return err
 		}

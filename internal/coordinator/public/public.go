@@ -20,6 +20,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/collection"
@@ -30,7 +32,6 @@ import (
 	"github.com/harborlight/fairshare/internal/sys/lru"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
-	"golang.org/x/time/rate"
 )
 
 const (
@@ -213,7 +214,7 @@ func (r *request) published(ctx context.Context) (*wire.CollectionRecord, error)
 	} else if r.secret != "" {
 		return r.cfg.Links.open(ctx, r.secret)
 	}
-	c, err := r.cfg.Ledger.Collection(ctx, r.tenant, r.name)
+	c, err := ledger.Read(ctx, r.cfg.Ledger, func(s *rules.State) (ledger.Collection, error) { return s.Collections.Get(r.tenant, r.name) })
 	if access := c.Record.GetAccess(); errors.Is(err, ledger.ErrNotFound) || err == nil && access != api.AccessPublic && access != api.AccessUnlisted {
 		return nil, errNoSuchPage
 	}
@@ -221,7 +222,7 @@ func (r *request) published(ctx context.Context) (*wire.CollectionRecord, error)
 }
 
 func (s *Server) blocksOf(tenant string) *blockList {
-	blocks := s.cfg.Ledger.Blocks(tenant)
+	blocks := ledger.Ask(s.cfg.Ledger, (*rules.Accounts).Blocks, tenant)
 	list, ok := s.blockLists.Get(tenant).(*blockList)
 	if !ok || !list.isOf(blocks) {
 		list = newBlockList(blocks)

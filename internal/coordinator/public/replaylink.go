@@ -22,6 +22,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -109,10 +110,12 @@ func (k ReplayLinks) Make(collection *wire.CollectionRecord, maker *wire.TokenRe
 // open returns the collection of a link that is still valid.
 func (k ReplayLinks) open(ctx context.Context, secret string) (*wire.CollectionRecord, error) {
 	c := claimOf(secret)
-	collection, err := k.Ledger.Collection(ctx, c.tenant, c.name)
+	collection, err := ledger.Read(ctx, k.Ledger, func(s *rules.State) (ledger.Collection, error) { return s.Collections.Get(c.tenant, c.name) })
 	var maker *wire.TokenRecord
 	if err == nil && c.tokenID != byOperator {
-		maker, err = k.Ledger.Token(kv.Synced(ctx), c.tenant, c.tokenID)
+		maker, err = ledger.Read(kv.Synced(ctx), k.Ledger, func(s *rules.State) (*wire.TokenRecord, error) {
+			return s.Accounts.Token(c.tenant, c.tokenID, time.Now())
+		})
 	}
 	switch {
 	case errors.Is(err, ledger.ErrNotFound):

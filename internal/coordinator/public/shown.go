@@ -16,6 +16,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -27,7 +28,7 @@ func (r *request) exists(c *collection.Capture) (bool, error) {
 		return true, nil
 	}
 	signedIn, err := r.wasSignedIn(c)
-	if err != nil || !signedIn || r.cfg.Ledger.IsReleased(c.Crawl) {
+	if err != nil || !signedIn || ledger.Ask(r.cfg.Ledger, (*rules.Accounts).IsReleased, c.Crawl) {
 		return err == nil, err
 	} else if !c.IsEmbed() {
 		return false, nil
@@ -50,9 +51,9 @@ func (r *request) releasedEmbeds(id string) ([]int64, error) {
 		return nil, err
 	}
 	var needs []*wire.Need
-	references := r.cfg.Ledger.ReferencesTo(id)
+	references := ledger.Ask(r.cfg.Ledger, (*rules.Collections).ReferencesTo, id)
 	for _, relier := range slices.AppendSeq(reliers, maps.Keys(references)) {
-		if r.account.owed.Add(int64(rowCost)); !r.cfg.Ledger.IsReleased(relier) || r.cfg.Ledger.IsUnlisted(relier) {
+		if r.account.owed.Add(int64(rowCost)); !ledger.Ask(r.cfg.Ledger, (*rules.Accounts).IsReleased, relier) || ledger.Ask(r.cfg.Ledger, (*rules.Collections).IsUnlisted, relier) {
 			continue
 		}
 		c, err := r.cfg.Catalog.Needed(kv.Synced(r.ctx), r.tenant, relier)

@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
@@ -56,7 +57,7 @@ func (k *Keeper) move(ctx context.Context, b rules.Batch) error {
 			return err
 		}
 	}
-	return k.cfg.Term.Shelve(ctx, b)
+	return k.cfg.Term.Update(ctx, func(s *rules.State, t *rules.Tx) { s.Webhooks.Shelve(t, b) })
 }
 
 // bringBack gives a batch up if both its copies are damaged, since all later events wait for it.
@@ -71,12 +72,12 @@ func (k *Keeper) bringBack(ctx context.Context, b rules.Batch) error {
 	} else if err = errors.Join(err, proto.Unmarshal(data, &stored)); err != nil {
 		return err
 	}
-	return k.cfg.Term.Unshelve(ctx, b, stored.Events)
+	return k.cfg.Term.Update(ctx, func(s *rules.State, t *rules.Tx) { s.Webhooks.Unshelve(t, b, stored.Events) })
 }
 
 func (k *Keeper) sweepBacklogs(ctx context.Context) error {
 	old := batchName(time.Now().Add(-batchGrace))
-	named, err := k.cfg.Ledger.BatchObjects(ctx)
+	named, err := ledger.Read(ctx, k.cfg.Ledger, func(s *rules.State) (map[string]bool, error) { return s.Webhooks.BatchObjects(), nil })
 	if err = errors.Join(err, k.cfg.CheckStore(ctx), k.cfg.Term.AwaitBackup(ctx)); err != nil {
 		return err
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -67,9 +68,12 @@ func TestABacklogOfEventsComesBackFromTheStoreInOrderAndLeavesNothingThere(t *te
 			_, next, _, err = term.Events(ctx, doomed.Id, id)
 			must(0, cmp.Or(err, ctx.Err()))
 		}
-		must(0, l.DeleteWebhook(ctx, doomed))
+		must(0, l.Update(ctx, func(s *rules.State, tx *rules.Tx) error {
+			s.Webhooks.Delete(tx, doomed.Tenant, doomed.Id)
+			return nil
+		}))
 		for version := int64(0); version <= events; time.Sleep(time.Second) {
-			if pending := must(l.Webhook(ctx, hook.Id)).Pending; pending != events+1-int(version) {
+			if pending := must(ledger.Read(ctx, l, func(s *rules.State) (ledger.Webhook, error) { return s.Webhooks.Get(hook.Id) })).Pending; pending != events+1-int(version) {
 				t.Fatalf("after %d events, %d are pending", version, pending)
 			}
 			_, next, _, err := term.Events(ctx, hook.Id)
@@ -78,7 +82,7 @@ func TestABacklogOfEventsComesBackFromTheStoreInOrderAndLeavesNothingThere(t *te
 					t.Fatalf("event %d came in the place of %d", event.Version, version)
 				}
 			}
-			must(0, term.NoteDelivery(ctx, hook.Id, next, ""))
+			must(0, term.Update(ctx, func(s *rules.State, tx *rules.Tx) { s.Webhooks.NoteDelivery(tx, hook.Id, next, "") }))
 		}
 		awaitBatches(0)
 	})

@@ -19,6 +19,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/sys/long"
@@ -177,7 +178,7 @@ func (c *chain) check(settled bool) {
 	if listed := c.listAll(ledger.Query{Limit: 5}); !slices.Equal(slices.Sorted(slices.Values(listed)), c.visible) {
 		c.Fatalf("the list has %v, want %v", listed, c.visible)
 	}
-	if charged := must(c.ledger.Tenant(c.ctx, "library")).Bytes; settled && charged != bytes {
+	if charged := must(ledger.Read(c.ctx, c.ledger, func(s *rules.State) (ledger.Tenant, error) { return s.Accounts.Tenant("library") })).Bytes; settled && charged != bytes {
 		c.Errorf("the tenant is charged %d bytes for %d", charged, bytes)
 	}
 }

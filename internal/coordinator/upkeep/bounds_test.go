@@ -11,14 +11,17 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
 func TestAnEndedCrawlShowsTheSettingsWithWhichItEndedWhereverItsRecordIs(t *testing.T) {
 	simulate(t, 1, upkeep.Policy{KeepEnded: time.Minute}, func(w *world) {
 		bound := func(delayMS int64, mayIgnore bool) {
-			check(w.ledger.SetLimits(w.ctx, "library", func(*wire.TenantLimits) *wire.TenantLimits {
-				return &wire.TenantLimits{MinDelayMs: &delayMS, MayIgnoreRobots: mayIgnore}
+			check(w.ledger.Update(w.ctx, func(s *rules.State, tx *rules.Tx) error {
+				return s.Accounts.SetLimits(tx, "library", func(*wire.TenantLimits) *wire.TenantLimits {
+					return &wire.TenantLimits{MinDelayMs: &delayMS, MayIgnoreRobots: mayIgnore}
+				})
 			}))
 		}
 		must(w.ledger.CreateTenant(w.ctx, "library", &wire.TenantLimits{}))

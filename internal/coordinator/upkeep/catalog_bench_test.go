@@ -49,7 +49,11 @@ func BenchmarkEndedCrawls(b *testing.B) {
 					b.Fatal(len(page), err)
 				}
 			}
-			b.ReportMetric(milliseconds(func() { must(l.Retirable(b.Context(), rules.Retention{Age: time.Hour, Crawls: keep}, 1024)) }), "scan-ms")
+			b.ReportMetric(milliseconds(func() {
+				must(ledger.Read(b.Context(), l, func(s *rules.State) ([]*wire.RetiredCrawl, error) {
+					return s.Catalog.Retirable(time.Now(), rules.Retention{Age: time.Hour, Crawls: keep}, 1024), nil
+				}))
+			}), "scan-ms")
 			b.ReportMetric(milliseconds(func() { _, stop := start(catalog.NewCache(0)); stop() }), "load-ms")
 			with, collection := heap()
 			stop()

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 )
@@ -45,9 +47,11 @@ func TestColdObjectsAreNeitherDamagedNorUploadedAgain(t *testing.T) {
 					v.Errorf("with %s cold in the %s, the check found %v", what, where, found)
 				}
 				began := time.Now()
-				v.until("the patrol has passed it", func() bool { return v.ledger.Fixity(h.id).CheckedSince > began.UnixNano() })
-				if record, _ := v.ledger.Replica(); len(v.ledger.Damage(h.id)) > 0 || record.BehindSince != 0 {
-					v.Errorf("with %s cold in the %s, the crawl has the damage %v, and the replica is %v", what, where, v.ledger.Damage(h.id), record)
+				v.until("the patrol has passed it", func() bool {
+					return ledger.Ask(v.ledger, (*rules.Checks).Fixity, h.id).CheckedSince > began.UnixNano()
+				})
+				if record, _ := ledger.View2(v.ledger, (*rules.Checks).Replica); len(ledger.Ask(v.ledger, (*rules.Checks).Damage, h.id)) > 0 || record.BehindSince != 0 {
+					v.Errorf("with %s cold in the %s, the crawl has the damage %v, and the replica is %v", what, where, ledger.Ask(v.ledger, (*rules.Checks).Damage, h.id), record)
 				}
 			})
 		}
@@ -77,9 +81,12 @@ func TestANewReplicaOwesColdFilesUntilTheyAreBack(t *testing.T) {
 		warm := v.ofEveryKind("library")
 		v.replica = storetest.New()
 		v.lead()
-		v.until("the filling has passed the cold crawl", func() bool { record, _ := v.ledger.Replica(); return record.GetFilled() })
-		if found := v.verify(warm.id, "library"); found.Replicated != found.Objects || len(v.ledger.SomeDebts(2)) != 1 || len(v.ledger.Damage(cold.id)) > 0 {
-			v.Errorf("the check found %v, the debts are %v, and the damage %v", found, v.ledger.SomeDebts(2), v.ledger.Damage(cold.id))
+		v.until("the filling has passed the cold crawl", func() bool {
+			record, _ := ledger.View2(v.ledger, (*rules.Checks).Replica)
+			return record.GetFilled()
+		})
+		if found := v.verify(warm.id, "library"); found.Replicated != found.Objects || len(ledger.Ask(v.ledger, (*rules.Checks).SomeDebts, 2)) != 1 || len(ledger.Ask(v.ledger, (*rules.Checks).Damage, cold.id)) > 0 {
+			v.Errorf("the check found %v, the debts are %v, and the damage %v", found, ledger.Ask(v.ledger, (*rules.Checks).SomeDebts, 2), ledger.Ask(v.ledger, (*rules.Checks).Damage, cold.id))
 		}
 		v.checked.SetHook(nil)
 		v.awaitReplica()

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
@@ -77,7 +78,7 @@ func (c *Collector) Collect(ctx context.Context) error {
 	if err := c.cfg.CheckStore(ctx); err != nil {
 		return err
 	}
-	_, epoch := c.cfg.Ledger.Leader() // before the trail, so that it is not of an earlier one
+	_, epoch := ledger.View2(c.cfg.Ledger, (*rules.Workers).Leader) // before the trail, so that it is not of an earlier one
 	trail, err := c.cfg.Ledger.TakeTrail(ctx, c.reader)
 	if err != nil {
 		return err
@@ -91,7 +92,7 @@ func (c *Collector) Collect(ctx context.Context) error {
 	}
 	c.followFirmTrails()
 	began := time.Now()
-	leases, _ := c.cfg.Ledger.Leases()
+	leases, _ := ledger.View2(c.cfg.Ledger, (*rules.Workers).Leases)
 	c.calls = len(leases) / 2
 	ctx, cancel := withPartOfTime(ctx, 0.75)
 	defer cancel()
@@ -118,7 +119,7 @@ func (c *Collector) Collect(ctx context.Context) error {
 // followFirmTrails keeps what the collector knows behind the ledger's last snapshot, so that every later state finds its objects.
 func (c *Collector) followFirmTrails() {
 	c.held.changes = 0
-	for len(c.trails) > 0 && c.cfg.Ledger.IsFirm(c.trails[0].end) {
+	for len(c.trails) > 0 && ledger.Ask(c.cfg.Ledger, (*rules.Backup).IsFirm, c.trails[0].end) {
 		c.held.follow(c.trails[0].Trail)
 		c.trails = slices.Delete(c.trails, 0, 1)
 	}

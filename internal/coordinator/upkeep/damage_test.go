@@ -12,6 +12,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -176,8 +177,8 @@ func TestACrawlWithoutAReadableRecordIsKnownAsDamagedAndCanBeDeleted(t *testing.
 			check(w.catalog.DeleteDamaged(w.ctx, h.id, []string{"neighbour", "library"}, false))
 			time.Sleep(2 * time.Hour)
 			files, _ := w.objects("warc/")
-			if _, err := w.catalog.CrawlOf(w.ctx, "library", h.id); !errors.Is(err, ledger.ErrNoCrawl) || len(files)+len(w.unreadable("library")) > 0 || w.ledger.SealedBytes() != 0 {
-				w.Errorf("lost: %t: after its deletion: %v, %v, %d bytes", lost, err, files, w.ledger.SealedBytes())
+			if _, err := w.catalog.CrawlOf(w.ctx, "library", h.id); !errors.Is(err, ledger.ErrNoCrawl) || len(files)+len(w.unreadable("library")) > 0 || ledger.View(w.ledger, (*rules.Storage).SealedBytes) != 0 {
+				w.Errorf("lost: %t: after its deletion: %v, %v, %d bytes", lost, err, files, ledger.View(w.ledger, (*rules.Storage).SealedBytes))
 			}
 		})
 	}
@@ -246,8 +247,8 @@ func TestTheFilesOfACrawlThatRetiredWithoutItsVolumeAreListedOnceThatIsRestored(
 		}
 		harm()
 		time.Sleep(5 * time.Minute)
-		if got := w.unreadable("library"); w.ledger.HasCrawl(h.id) || !slices.Equal(got, []string{h.id}) {
-			w.Errorf("it is in the ledger: %t; the list has %v as damaged", w.ledger.HasCrawl(h.id), got)
+		if got := w.unreadable("library"); ledger.Ask(w.ledger, (*rules.Crawls).Has, h.id) || !slices.Equal(got, []string{h.id}) {
+			w.Errorf("it is in the ledger: %t; the list has %v as damaged", ledger.Ask(w.ledger, (*rules.Crawls).Has, h.id), got)
 		}
 		harm()
 		if got := w.filesSince("library", time.Time{}); len(got) != 2 || len(w.unreadable("library")) > 0 {

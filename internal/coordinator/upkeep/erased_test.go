@@ -10,6 +10,8 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -58,7 +60,7 @@ func (v *vault) fill() {
 func (v *vault) deleteWithoutFiles(id string) error {
 	v.emptyFolder(id)
 	check(v.delete(v.catalog, id))
-	if time.Sleep(time.Hour); v.ledger.IsKept(id) {
+	if time.Sleep(time.Hour); ledger.Ask(v.ledger, (*rules.Catalog).IsKept, id) {
 		return errors.New("a deleted crawl that lends nothing is still kept")
 	}
 	return nil
@@ -70,7 +72,7 @@ func TestADeletedCrawlThatOnlyTheReplicaHasGoesAlthoughTheStoreIsFull(t *testing
 		v.lead()
 		id := v.finishMender()
 		v.fill()
-		if err := v.deleteWithoutFiles(id); err != nil || !v.bothHave(v.contents(v.store)) || len(v.ledger.DamagedCrawls()) > 0 {
+		if err := v.deleteWithoutFiles(id); err != nil || !v.bothHave(v.contents(v.store)) || len(ledger.View(v.ledger, (*rules.Checks).DamagedCrawls)) > 0 {
 			v.Errorf("%v; the store has %d objects, and the replica %d", err, len(v.contents(v.store)), len(v.contents(v.replica)))
 		}
 	})
@@ -83,12 +85,16 @@ func TestADeletedCrawlThatHasBeenMatchedOnceGoesWithoutItsFiles(t *testing.T) {
 		reader := v.startWatch()
 		reader.commit(0, wire.Ending_KEEP)
 		check(v.delete(v.catalog, id))
-		v.until("it has been matched once", func() bool { return v.ledger.Unmatched()[id].GetMatched() })
+		v.until("it has been matched once", func() bool {
+			return ledger.View(v.ledger, (*rules.Collections).Unmatched)[id].GetMatched()
+		})
 		v.emptyFolder(id)
 		v.lead()
 		time.Sleep(10 * time.Second) // A commit can be refused at the instant at which a generation begins.
 		reader.commit(0, wire.Ending_FINISH)
-		v.until("it has gone", func() bool { return !v.ledger.IsKept(id) && len(v.ledger.DamagedCrawls()) == 0 })
+		v.until("it has gone", func() bool {
+			return !ledger.Ask(v.ledger, (*rules.Catalog).IsKept, id) && len(ledger.View(v.ledger, (*rules.Checks).DamagedCrawls)) == 0
+		})
 	})
 }
 

@@ -17,6 +17,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -90,7 +91,7 @@ type returnedCrawl struct {
 func (r *returnCheck) isDone() bool { return r.done.Load() }
 
 func (r *returnCheck) step(ctx context.Context) (failure error) {
-	if epoch := r.Ledger.Epoch(); r.returned == nil || r.epoch != epoch {
+	if epoch := ledger.View(r.Ledger, (*rules.Backup).Epoch); r.returned == nil || r.epoch != epoch {
 		r.done.Store(false)
 		returned, err := r.readNotes(ctx)
 		if err != nil {
@@ -102,16 +103,18 @@ func (r *returnCheck) step(ctx context.Context) (failure error) {
 	}
 	waiting := map[string]bool{}
 	for id, c := range r.returned {
-		if r.Ledger.IsDeleted(id) || c.asked && !r.Ledger.Fixity(id).Verifying {
+		if ledger.Ask(r.Ledger, (*rules.Catalog).IsDeleted, id) || c.asked && !ledger.Ask(r.Ledger, (*rules.Checks).Fixity, id).Verifying {
 			delete(r.returned, id)
 			continue
 		}
 		if waiting[c.collection] = true; !c.asked {
-			err := r.Ledger.AskToVerify(ctx, id, c.tenant)
+			err := r.Ledger.Update(ctx, func(s *rules.State, t *rules.Tx) error { return s.Checks.AskToVerify(t, id, c.tenant) })
 			c.asked, failure = err == nil, cmp.Or(failure, err)
 		}
 	}
-	err := r.term.SetErasureCheck(ctx, &wire.ErasureCheck{Epoch: r.epoch, Collections: slices.Sorted(maps.Keys(waiting))})
+	err := r.term.Update(ctx, func(s *rules.State, t *rules.Tx) {
+		s.Collections.SetErasureCheck(t, &wire.ErasureCheck{Epoch: r.epoch, Collections: slices.Sorted(maps.Keys(waiting))})
+	})
 	r.done.Store(err == nil && len(r.returned) == 0)
 	return errors.Join(failure, err)
 }
@@ -127,7 +130,7 @@ func (r *returnCheck) readNotes(ctx context.Context) (map[string]*returnedCrawl,
 			return nil, err
 		}
 		for id := range strings.FieldsSeq(string(text)) {
-			if r.Ledger.IsDeleted(id) {
+			if ledger.Ask(r.Ledger, (*rules.Catalog).IsDeleted, id) {
 				continue
 			}
 			c, err := r.Needed(ctx, "", id)

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 )
@@ -102,7 +104,7 @@ func TestARecordThatIsMadeAgainNamesTheCopiesOfTheLatestThinning(t *testing.T) {
 		v.replica.SetHook(nil)
 		v.until("both sides have just those copies", func() bool { return v.bothHave(files) })
 		if found := v.verify(second.id, "library"); found.Damaged > 0 || v.ledger.Stats().Fixity.Damaged > 0 {
-			v.Errorf("a check finds %v, and the crawls %v are damaged", found, v.ledger.DamagedCrawls())
+			v.Errorf("a check finds %v, and the crawls %v are damaged", found, ledger.View(v.ledger, (*rules.Checks).DamagedCrawls))
 		}
 	})
 }
@@ -150,10 +152,12 @@ func TestACrawlWarnsWhileADeletedOneThatItNeedsHasNoRecord(t *testing.T) {
 			v.Fatal("its record is not lost")
 		}
 		time.Sleep(time.Minute)
-		if len(v.ledger.Damage(next.id)) == 0 {
+		if len(ledger.Ask(v.ledger, (*rules.Checks).Damage, next.id)) == 0 {
 			v.Error("a page has no original, and its crawl has no warning")
 		}
 		check(v.delete(v.catalog, next.id))
-		v.until("the alert has ended", func() bool { return len(v.ledger.DamagedCrawls()) == 0 })
+		v.until("the alert has ended", func() bool {
+			return len(ledger.View(v.ledger, (*rules.Checks).DamagedCrawls)) == 0
+		})
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -23,7 +24,7 @@ func (w *world) filesByID(holders []*holder) (files []catalog.File) {
 	for _, h := range holders {
 		crawls = append(crawls, must(w.catalog.Crawl(w.ctx, h.id)))
 	}
-	for _, held := range slices.Concat(w.ledger.Holds("library", 1000), w.ledger.Holds("museum", 1000)) {
+	for _, held := range slices.Concat(ledger.View(w.ledger, func(s *rules.State) []rules.Hold { return s.Catalog.Holds("library", time.Now(), 1000) }), ledger.View(w.ledger, func(s *rules.State) []rules.Hold { return s.Catalog.Holds("museum", time.Now(), 1000) })) {
 		crawls = append(crawls, must(w.catalog.Needed(w.ctx, "", held.Crawl)))
 	}
 	for _, c := range crawls {

@@ -22,6 +22,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/store/storetest"
@@ -69,7 +70,7 @@ func (v *vault) until(what string, holds func() bool) {
 }
 
 func (v *vault) retired(h *holder) *holder {
-	v.until("a crawl has retired", func() bool { return !v.ledger.HasCrawl(h.id) })
+	v.until("a crawl has retired", func() bool { return !ledger.Ask(v.ledger, (*rules.Crawls).Has, h.id) })
 	return h
 }
 
@@ -113,16 +114,18 @@ func (v *vault) bothHave(want map[string][]byte) bool {
 func (v *vault) awaitReplica() map[string][]byte {
 	v.Helper()
 	v.until("the replica is like the store", func() bool {
-		r, _ := v.ledger.Replica()
-		return r.GetFilled() && len(v.ledger.SomeDebts(1)) == 0 && v.bothHave(v.contents(v.store))
+		r, _ := ledger.View2(v.ledger, (*rules.Checks).Replica)
+		return r.GetFilled() && len(ledger.Ask(v.ledger, (*rules.Checks).SomeDebts, 1)) == 0 && v.bothHave(v.contents(v.store))
 	})
 	return v.contents(v.store)
 }
 
 func (v *vault) verify(id, tenant string) *wire.Findings {
-	check(v.ledger.AskToVerify(v.ctx, id, tenant))
-	v.until("a check has ended", func() bool { return !v.ledger.Fixity(id).Verifying })
-	return v.ledger.Fixity(id).Last.Findings
+	check(v.ledger.Update(v.ctx, func(s *rules.State, t *rules.Tx) error { return s.Checks.AskToVerify(t, id, tenant) }))
+	v.until("a check has ended", func() bool {
+		return !ledger.Ask(v.ledger, (*rules.Checks).Fixity, id).Verifying
+	})
+	return ledger.Ask(v.ledger, (*rules.Checks).Fixity, id).Last.Findings
 }
 
 func TestAnyHarmToEitherCopyOfAnySealedObjectIsUndone(t *testing.T) {
@@ -159,7 +162,9 @@ func TestAnyHarmToEitherCopyOfAnySealedObjectIsUndone(t *testing.T) {
 		v.store.Corrupt(file.Object, 0)
 		v.replica.Corrupt(file.Object, file.HeaderBytes)
 		check(v.ledger.NoteDamage(v.ctx, h.id, &wire.Ref{Object: file.Object, Length: file.HeaderBytes})) // as a download does
-		v.until("two copies that are damaged in different places are whole", func() bool { return v.bothHave(sound) && v.ledger.Damage(h.id) == nil })
+		v.until("two copies that are damaged in different places are whole", func() bool {
+			return v.bothHave(sound) && ledger.Ask(v.ledger, (*rules.Checks).Damage, h.id) == nil
+		})
 
 		v.stop()
 		time.Sleep(time.Second)
@@ -167,7 +172,7 @@ func TestAnyHarmToEitherCopyOfAnySealedObjectIsUndone(t *testing.T) {
 		v.replica.Corrupt(file.Object, 1)
 		ours, theirs := v.contents(v.store), v.contents(v.replica)
 		v.lead()
-		if found := v.verify(h.id, "library"); found.Damaged != 1 || len(v.ledger.Damage(h.id)) != 1 {
+		if found := v.verify(h.id, "library"); found.Damaged != 1 || len(ledger.Ask(v.ledger, (*rules.Checks).Damage, h.id)) != 1 {
 			v.Errorf("of damage to the same place in both, the check found %v", found)
 		}
 		if !maps.EqualFunc(ours, v.contents(v.store), bytes.Equal) || !maps.EqualFunc(theirs, v.contents(v.replica), bytes.Equal) {
@@ -189,7 +194,7 @@ func TestNoFileIsServedOrPassedWithTheHeaderOfAnother(t *testing.T) {
 		check(store.Write(v.ctx, v.store, archive.OwnObject(files[0]), must(store.Read(v.ctx, v.store, archive.OwnObject(files[1])))))
 		v.lead()
 		if _, err := archive.OpenFile(v.ctx, v.store, files[0], nil); !pack.IsDamage(err) || v.verify(h.id, "library").Damaged != 1 {
-			v.Errorf("opening it gave %v, and the check %v", err, v.ledger.Fixity(h.id))
+			v.Errorf("opening it gave %v, and the check %v", err, ledger.Ask(v.ledger, (*rules.Checks).Fixity, h.id))
 		}
 	})
 }
@@ -233,13 +238,15 @@ func TestThePatrolReadsEveryObjectOnceInEachPeriodWhoeverLeads(t *testing.T) {
 		badSector = names[0]
 		mu.Unlock()
 		for _, id := range append(ids, running.id) {
-			if age := time.Since(time.Unix(0, v.ledger.Fixity(id).CheckedSince)); age > v.period || v.ledger.Stats().Fixity.Overdue > 0 {
+			if age := time.Since(time.Unix(0, ledger.Ask(v.ledger, (*rules.Checks).Fixity, id).CheckedSince)); age > v.period || v.ledger.Stats().Fixity.Overdue > 0 {
 				v.Errorf("%s is said to have been checked %v ago, or the patrol to be overdue", id, age)
 			}
 		}
 		v.until("an object that cannot be read is found", func() bool { return v.ledger.Stats().Fixity.Damaged == 1 })
 		found := time.Now().UnixNano()
-		v.until("the patrol has gone past it", func() bool { return v.ledger.Fixity(running.id).CheckedSince > found })
+		v.until("the patrol has gone past it", func() bool {
+			return ledger.Ask(v.ledger, (*rules.Checks).Fixity, running.id).CheckedSince > found
+		})
 		v.stop()
 		v.until("a patrol that has stopped is overdue", func() bool { return v.ledger.Stats().Fixity.Overdue > 0 })
 	})
@@ -307,7 +314,7 @@ func TestARestoreThatLandsLateBringsNothingBackAndDelaysNoOtherTenant(t *testing
 				return storetest.Fault{}
 			})
 			check(v.store.Delete(v.ctx, file.Object))
-			check(v.ledger.AskToVerify(v.ctx, h.id, "library"))
+			check(v.ledger.Update(v.ctx, func(s *rules.State, tx *rules.Tx) error { return s.Checks.AskToVerify(tx, h.id, "library") }))
 			v.until("the restore is on its way", sent.Load)
 			v.verify(other.id, "museum")
 
@@ -317,8 +324,8 @@ func TestARestoreThatLandsLateBringsNothingBackAndDelaysNoOtherTenant(t *testing
 			time.Sleep(3 * time.Minute) // beyond upkeep's second look
 			land()
 			v.verify(v.ofEveryKind("library").id, "library") // It follows the check that was held up.
-			if left() != want || v.ledger.Damage(h.id) != nil {
-				v.Errorf("the crawl has %d objects for %d, and the damage %v", left(), want, v.ledger.Damage(h.id))
+			if left() != want || ledger.Ask(v.ledger, (*rules.Checks).Damage, h.id) != nil {
+				v.Errorf("the crawl has %d objects for %d, and the damage %v", left(), want, ledger.Ask(v.ledger, (*rules.Checks).Damage, h.id))
 			}
 			v.awaitReplica()
 		})
@@ -327,7 +334,9 @@ func TestARestoreThatLandsLateBringsNothingBackAndDelaysNoOtherTenant(t *testing
 
 func TestNothingIsOverdueByAPeriodThatHasBeenMadeLonger(t *testing.T) {
 	simulateVault(t, func(v *vault) {
-		check(v.term.Load().SetPatrol(v.ctx, &wire.Patrol{Began: time.Now().UnixNano(), Deadline: time.Now().Add(5 * time.Second).UnixNano(), Ended: true}))
+		check(v.term.Load().Update(v.ctx, func(s *rules.State, tx *rules.Tx) {
+			s.Checks.SetPatrol(tx, &wire.Patrol{Began: time.Now().UnixNano(), Deadline: time.Now().Add(5 * time.Second).UnixNano(), Ended: true})
+		}))
 		v.period = 24 * time.Hour
 		v.lead()
 		time.Sleep(10 * time.Second)

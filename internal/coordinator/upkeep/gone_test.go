@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 )
 
@@ -40,7 +41,7 @@ func TestADeletedCrawlIsNotShownByAReadThatItsErasureOvertakes(t *testing.T) {
 		if <-read == nil || err != nil || slices.ContainsFunc(page, func(c ledger.Crawl) bool { return c.ID == id }) {
 			t.Errorf("it is found, or among the %d that are listed (%v)", len(page), err)
 		}
-		if !w.ledger.IsDeleted(id) {
+		if !ledger.Ask(w.ledger, (*rules.Catalog).IsDeleted, id) {
 			t.Error("it was not erased meanwhile")
 		}
 	})

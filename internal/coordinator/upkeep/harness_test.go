@@ -25,6 +25,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/store/storetest"
@@ -162,7 +163,10 @@ func (w *world) runJob(sealer archive.Sealer, job *wire.Job) error {
 	if err != nil {
 		return err
 	}
-	return w.ledger.Settle(w.ctx, request)
+	return w.ledger.Update(w.ctx, func(s *rules.State, t *rules.Tx) error {
+		s.Storage.Settle(t, request)
+		return nil
+	})
 }
 
 func (w *world) objects(prefix string) (names []string, size int64) {

@@ -10,6 +10,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -24,15 +25,15 @@ const (
 func (k *Keeper) forgetHealed(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, healTimeout)
 	defer cancel()
-	for _, id := range k.cfg.Ledger.SomeDamaged(healedAtOnce) {
-		for _, place := range k.cfg.Ledger.Damage(id) {
+	for _, id := range ledger.Ask(k.cfg.Ledger, (*rules.Checks).SomeDamaged, healedAtOnce) {
+		for _, place := range ledger.Ask(k.cfg.Ledger, (*rules.Checks).Damage, id) {
 			if catalog.IsSegment(place) {
 				continue
 			}
 			if !archive.IsSound(ctx, k.cfg.Store, place) && k.mayNeed(ctx, id, place) {
 				break // The warning names this one, so the others can wait.
 			}
-			if err := k.cfg.Term.ForgetDamage(ctx, id, place); err != nil {
+			if err := k.cfg.Term.Update(ctx, func(s *rules.State, t *rules.Tx) { s.Checks.ForgetDamage(t, id, place) }); err != nil {
 				return err
 			}
 		}

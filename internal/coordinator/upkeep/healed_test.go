@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -26,7 +27,7 @@ func TestARetiredCrawlIsKnownAsDamagedUntilItIsRestoredOrDeleted(t *testing.T) {
 		sound := must(store.Read(w.ctx, w.store, file.Object))
 		wantPlaces := func(when string, want int) {
 			time.Sleep(time.Minute)
-			if got := w.ledger.Damage(h.id); len(got) != want {
+			if got := ledger.Ask(w.ledger, (*rules.Checks).Damage, h.id); len(got) != want {
 				w.Errorf("%s it has the places %v", when, got)
 			}
 		}

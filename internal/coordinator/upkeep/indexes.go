@@ -70,7 +70,7 @@ func (x *indexer) start(ctx context.Context) error {
 		maps.DeleteFunc(x.failed, func(_ string, f failedExam) bool { return now.Sub(f.again) > indexRest })
 	}
 	var changed []*wire.CollectionRecord
-	changed, x.seen = x.cfg.Ledger.ChangedIndexes(x.seen)
+	changed, x.seen = ledger.Ask2(x.cfg.Ledger, (*rules.Collections).ChangedIndexes, x.seen)
 	for _, c := range changed {
 		x.addDueLocked(c.Tenant, c.Id)
 	}
@@ -124,7 +124,7 @@ func (x *indexer) step(ctx context.Context, id string) (worked, waits bool) {
 		return false, true
 	}
 	for _, work := range []func(context.Context, rules.Index) (bool, error){x.dropOutdated, x.mergeSome, x.strike, x.reenter, x.reread} {
-		index, err := x.cfg.Ledger.Index(id)
+		index, err := ledger.Ask2(x.cfg.Ledger, (*rules.Collections).Index, id)
 		if err != nil {
 			return false, false
 		}
@@ -243,7 +243,9 @@ func (x *indexer) merger(ctx context.Context) (_ context.Context, _ collection.M
 // change goes on until it knows the outcome, since a table that may yet land must not be deleted.
 func (x *indexer) change(ctx context.Context, c rules.IndexChange) error {
 	isFinal := func(err error) bool { return !errors.Is(err, ledger.ErrUnavailable) }
-	err := wait.Retry(ctx, isFinal, func() error { return x.cfg.Term.ChangeIndex(ctx, c) })
+	err := wait.Retry(ctx, isFinal, func() error {
+		return x.cfg.Term.Update(ctx, func(s *rules.State, t *rules.Tx) { s.Collections.ChangeIndex(t, c) })
+	})
 	if err == nil {
 		x.tables.suspect(slices.Concat(c.Before, c.After))
 	}
@@ -306,7 +308,7 @@ func (x *indexer) reenter(ctx context.Context, index rules.Index) (bool, error) 
 	if err != nil {
 		return true, err
 	}
-	return true, x.cfg.Term.Reenter(ctx, c, members, below)
+	return true, x.cfg.Term.Update(ctx, func(s *rules.State, t *rules.Tx) { s.Collections.Reenter(t, c, members, below) })
 }
 
 func isUnread(m *wire.Membership) bool { return m.Now.GetUnread() }
@@ -322,7 +324,7 @@ func (x *indexer) reread(ctx context.Context, index rules.Index) (bool, error) {
 		if err != nil {
 			return true, &collection.UnreadCrawl{ID: id, Cause: err}
 		}
-		return true, x.cfg.Term.Reread(ctx, index.Collection, found)
+		return true, x.cfg.Term.Update(ctx, func(s *rules.State, t *rules.Tx) { s.Collections.Reread(t, index.Collection, found) })
 	}
 	return false, nil
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/sys/long"
@@ -49,7 +50,7 @@ func (l *library) create(name string) {
 }
 
 func (l *library) collection(name string) ledger.Collection {
-	return must(l.ledger.Collection(l.ctx, l.tenant, name))
+	return must(ledger.Read(l.ctx, l.ledger, func(s *rules.State) (ledger.Collection, error) { return s.Collections.Get(l.tenant, name) }))
 }
 
 // crawl saves a byte for each of some pages. Crawls have many of their URLs in common.
@@ -141,7 +142,7 @@ func (l *library) audit(name string) error {
 }
 
 func (l *library) parts(name string) int {
-	index := must(l.ledger.Index(l.collection(name).Record.Id))
+	index := must(ledger.Ask2(l.ledger, (*rules.Collections).Index, l.collection(name).Record.Id))
 	return len(index.Tables) + len(index.Memberships)
 }
 
@@ -167,7 +168,8 @@ func (l *library) act(names []string) {
 	case dice < 99:
 		l.elect()
 	default:
-		check(l.ledger.DeleteCollection(l.ctx, l.collection(name).Record))
+		doomed := l.collection(name).Record
+		check(l.ledger.Update(l.ctx, func(s *rules.State, t *rules.Tx) error { return s.Collections.Delete(t, doomed) }))
 		for _, id := range ids {
 			l.in[id] = strings.TrimPrefix(l.in[id], name)
 		}
@@ -206,9 +208,12 @@ func TestACollectionHasTheCapturesOfItsCrawlsAfterEveryChangeAndLeavesNoGarbage(
 			}
 			w.client.SetFaults(ledgertest.Faults{})
 			w.shaky.SetHook(nil)
-			l.await("the catalog has all labels", func() bool { return len(w.ledger.Labels("")) == 0 })
+			l.await("the catalog has all labels", func() bool {
+				return len(ledger.Ask(w.ledger, (*rules.Collections).Labels, "")) == 0
+			})
 			check(cmp.Or(l.audit("news"), l.audit("votes")))
-			check(w.ledger.DeleteCollection(w.ctx, l.collection("news").Record))
+			doomed := l.collection("news").Record
+			check(w.ledger.Update(w.ctx, func(s *rules.State, tx *rules.Tx) error { return s.Collections.Delete(tx, doomed) }))
 			for id := range l.in {
 				l.remove(id)
 			}
@@ -250,7 +255,9 @@ func TestADamagedIndexIsMadeAgainFromTheCrawls(t *testing.T) {
 			for i := range 600 {
 				ids = append(ids, l.crawl([]string{"news", "news", "votes", ""}[i%4], 30, wire.Ending_FINISH))
 			}
-			l.await("most have retired and been merged", func() bool { return !w.ledger.HasCrawl(ids[0]) && l.parts("news") < 9 })
+			l.await("most have retired and been merged", func() bool {
+				return !ledger.Ask(w.ledger, (*rules.Crawls).Has, ids[0]) && l.parts("news") < 9
+			})
 			tables, _ := w.objects("collections/")
 			for _, table := range tables {
 				damage(w, table)
@@ -300,10 +307,12 @@ func TestARetiredCrawlThatIsMovedAndDeletedAtOnceIsInNoCollection(t *testing.T) 
 	simulate(t, 1, upkeep.Policy{KeepEnded: time.Second, Grace: time.Minute}, func(w *world) {
 		l := w.library("library", "news", "votes")
 		id := l.crawl("news", 3, wire.Ending_FINISH)
-		l.await("it retires", func() bool { return !w.ledger.HasCrawl(id) })
+		l.await("it retires", func() bool { return !ledger.Ask(w.ledger, (*rules.Crawls).Has, id) })
 		stale := must(w.catalog.Crawl(w.ctx, id))
 		l.move(id, "votes")
-		l.await("the catalog has its labels", func() bool { return len(w.ledger.Labels("")) == 0 })
+		l.await("the catalog has its labels", func() bool {
+			return len(ledger.Ask(w.ledger, (*rules.Collections).Labels, "")) == 0
+		})
 		check(w.catalog.Delete(w.ctx, stale))
 		delete(l.in, id)
 		check(cmp.Or(l.audit("news"), l.audit("votes")))
@@ -316,7 +325,7 @@ func TestAnOlderReleasesCrawlsJoinACollectionBeforeTheirRecordsHaveMoved(t *test
 			l := w.library("library", "news")
 			for range 5 {
 				id := l.crawl("", 3, wire.Ending_FINISH)
-				l.await("it retires", func() bool { return !w.ledger.HasCrawl(id) })
+				l.await("it retires", func() bool { return !ledger.Ask(w.ledger, (*rules.Crawls).Has, id) })
 			}
 			w.asOlderRelease(format, nil)
 			for id := range l.in {
@@ -326,7 +335,7 @@ func TestAnOlderReleasesCrawlsJoinACollectionBeforeTheirRecordsHaveMoved(t *test
 			w.elect()
 			l.await("the catalog has the labels", func() bool {
 				check(l.audit("news"))
-				return len(w.ledger.Labels("")) == 0
+				return len(ledger.Ask(w.ledger, (*rules.Collections).Labels, "")) == 0
 			})
 			if page := must(w.catalog.Search(w.ctx, ledger.Query{Limit: 10}, catalog.Filter{Name: "IN-news"})); len(page.Crawls) != 5 || l.audit("news") != nil {
 				w.Errorf("format %d: %d crawls have the new name: %v", format, len(page.Crawls), l.audit("news"))

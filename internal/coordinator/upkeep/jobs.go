@@ -12,6 +12,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -98,11 +99,11 @@ func (j *jobs) failedLately(crawl string) bool {
 // plan looks at the ledger, gives out jobs, and drops the logs that nothing needs any more.
 func (j *jobs) plan(ctx context.Context) error {
 	began := time.Now()
-	roots, err := j.cfg.Ledger.Roots(ctx)
+	roots, err := ledger.Read(ctx, j.cfg.Ledger, func(s *rules.State) ([]ledger.Root, error) { return s.Storage.Roots(), nil })
 	if err != nil {
 		return err
 	}
-	leases, _ := j.cfg.Ledger.Leases()
+	leases, _ := ledger.View2(j.cfg.Ledger, (*rules.Workers).Leases)
 	j.releaseLost(leases)
 	return j.cfg.Term.DropLogs(ctx, j.review(began, roots))
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
@@ -59,8 +60,10 @@ func (e *examiner) start(ctx context.Context) error {
 	defer e.mu.Unlock()
 	now := time.Now()
 	maps.DeleteFunc(e.resting, func(_ string, until time.Time) bool { return now.After(until) })
-	kept := e.cfg.Ledger.Kept(catalogPatience, func(id, tenant string) bool {
-		return e.busy[tenant] || now.Before(e.failed[id].again) || now.Before(e.resting[id])
+	kept := ledger.View(e.cfg.Ledger, func(s *rules.State) ledger.Kept {
+		return s.Catalog.Kept(time.Now(), catalogPatience, func(id, tenant string) bool {
+			return e.busy[tenant] || now.Before(e.failed[id].again) || now.Before(e.resting[id])
+		})
 	})
 	byTenant := map[string][]string{}
 	for _, id := range slices.Sorted(maps.Keys(kept.Doubted)) {
@@ -78,9 +81,9 @@ func (e *examiner) start(ctx context.Context) error {
 // unblock keeps running crawls from holding on to the deleted ones for as long as they run.
 func (e *examiner) unblock(ctx context.Context) error {
 	if e.cfg.StoreIsFull == nil || !e.cfg.StoreIsFull() {
-		return e.cfg.Term.AskReadersToYield(ctx)
+		return e.cfg.Term.Update(ctx, func(s *rules.State, t *rules.Tx) { s.Catalog.AskReadersToYield(t) })
 	}
-	return e.cfg.Term.RestartReaders(ctx)
+	return e.cfg.Term.Update(ctx, func(s *rules.State, t *rules.Tx) { s.Catalog.RestartReaders(t) })
 }
 
 // examineAll ends before the catalog that it was given can have been deleted, unless one crawl takes that long.
@@ -95,7 +98,7 @@ func (e *examiner) examineAll(ctx context.Context, kept ledger.Kept, tenant stri
 			decided[id] = true
 		}
 		if isDamage(err) {
-			err = errors.Join(err, e.cfg.Ledger.NoteUnreadable(ctx, id))
+			err = errors.Join(err, e.cfg.Ledger.Update(ctx, func(s *rules.State, t *rules.Tx) error { s.Catalog.SetUnreadable(t, id, true); return nil }))
 		}
 		e.note(ctx, id, err)
 	}

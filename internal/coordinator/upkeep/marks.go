@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
+	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
 
@@ -37,7 +38,7 @@ type markReturner struct {
 }
 
 func (m *markReturner) step(ctx context.Context) error {
-	deletion := m.catalog.Ledger.LastCollectionDeletion()
+	deletion := ledger.View(m.catalog.Ledger, (*rules.Collections).LastDeletion)
 	if deletion == m.clearAfter && time.Since(m.clearAt) < orphanRest {
 		return nil
 	}

@@ -124,7 +124,7 @@ func TestAnOlderCatalogGivesRightAnswersWhileLeadersThatFailMoveIt(t *testing.T)
 				}
 				return fault
 			})
-			for step := 0; step < 10 || w.ledger.Catalog().GetOld() != wire.OldRecords_OLD_GONE; step++ {
+			for step := 0; step < 10 || ledger.View(w.ledger, (*rules.Catalog).Root).GetOld() != wire.OldRecords_OLD_GONE; step++ {
 				if step > 2 && step%5 == 0 {
 					w.elect()
 				}
@@ -246,7 +246,7 @@ func TestCrawlsThatAnOlderReleaseDidNotChargeAreChargedOnce(t *testing.T) {
 				for _, id := range w.listAll(ledger.Query{Limit: 100}) {
 					want += rules.ChargedBytes(must(w.catalog.Crawl(w.ctx, id)).Head)
 				}
-				if got := must(w.ledger.Tenant(w.ctx, "library")).Bytes; got != want || want == 0 {
+				if got := must(ledger.Read(w.ctx, w.ledger, func(s *rules.State) (ledger.Tenant, error) { return s.Accounts.Tenant("library") })).Bytes; got != want || want == 0 {
 					t.Errorf("after format %d the tenant is charged %d bytes for %d", format, got, want)
 				}
 			}

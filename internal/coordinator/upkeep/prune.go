@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
 
 const (
@@ -35,7 +36,9 @@ func (p *pruner) prune(ctx context.Context) (failure error) {
 	looked := map[pruning]time.Time{}
 	for _, s := range p.catalog.Ledger.PruningSchedules() {
 		key := pruning{s.ID, s.Keep()}
-		if looked[key] = p.looked[key]; time.Since(looked[key]) < min(key.keep/16, time.Hour) || p.catalog.Ledger.Unexamined(s.Record.Tenant, time.Now().Add(-examPatience)) > maxUnexamined {
+		if looked[key] = p.looked[key]; time.Since(looked[key]) < min(key.keep/16, time.Hour) || ledger.View(p.catalog.Ledger, func(state *rules.State) int {
+			return state.Catalog.Unexamined(s.Record.Tenant, time.Now().Add(-examPatience))
+		}) > maxUnexamined {
 			continue
 		}
 		more, err := p.pruneSome(ctx, s)

@@ -7,6 +7,8 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
@@ -31,8 +33,8 @@ func (m *matcher) start(ctx context.Context) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	byTenant := map[string][]string{}
-	for id, external := range m.cfg.Ledger.Unmatched() { // in a new order each time, so that none that fails holds up another
-		if m.cfg.Ledger.DueMatch(id) != nil && !time.Now().Before(m.failed[id].again) {
+	for id, external := range ledger.View(m.cfg.Ledger, (*rules.Collections).Unmatched) { // in a new order each time, so that none that fails holds up another
+		if ledger.Ask(m.cfg.Ledger, (*rules.Collections).DueMatch, id) != nil && !time.Now().Before(m.failed[id].again) {
 			byTenant[external.Tenant] = append(byTenant[external.Tenant], id)
 		}
 	}
@@ -52,7 +54,7 @@ func (m *matcher) start(ctx context.Context) error {
 
 func (m *matcher) takeTurn(ctx context.Context, ids []string) {
 	for began := time.Now(); len(ids) > 0 && time.Since(began) < examineInterval; ids = ids[1:] {
-		id, read := ids[0], m.cfg.Ledger.DueMatch(ids[0])
+		id, read := ids[0], ledger.Ask(m.cfg.Ledger, (*rules.Collections).DueMatch, ids[0])
 		if read == nil {
 			continue
 		}

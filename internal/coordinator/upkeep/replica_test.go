@@ -11,6 +11,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -87,8 +88,10 @@ func TestAnotherEpochFillsTheReplicaAgainAndBelievesNoEmptyReceipt(t *testing.T)
 		}
 		owed := v.wholeFile(lost).Object
 		check(v.store.Delete(v.ctx, owed))
-		r, revision := v.ledger.Replica()
-		check(v.term.Load().SetReplica(v.ctx, &wire.Replica{Store: r.Store, Claimed: true, Filled: true, Epoch: r.Epoch - 1}, revision))
+		r, revision := ledger.View2(v.ledger, (*rules.Checks).Replica)
+		check(v.term.Load().Update(v.ctx, func(s *rules.State, tx *rules.Tx) {
+			s.Checks.SetReplica(tx, &wire.Replica{Store: r.Store, Claimed: true, Filled: true, Epoch: r.Epoch - 1}, revision)
+		}))
 
 		v.lead()
 		v.until("all else is copied, and the lost file shows as lag", func() bool {

@@ -105,7 +105,7 @@ func (r *retirer) fallBack(ctx context.Context) error {
 			return err
 		}
 		r.cfg.Log.Warn("records were lost before the replica had them, and have been restored from earlier ones; metadata that was last changed before format 11 may be out of date", "crawls", ids)
-		return r.cfg.Term.CountRepairs(ctx, &wire.Findings{Restored: 1})
+		return r.cfg.Term.Update(ctx, func(s *rules.State, t *rules.Tx) { s.Checks.CountRepairs(t, &wire.Findings{Restored: 1}) })
 	})
 }
 
@@ -136,7 +136,9 @@ func (r *retirer) changeCatalog(ctx context.Context) error {
 // retire moves the records of ended crawls to the store. A record is in the catalog before
 // the ledger forgets it, so whoever looks in the ledger first never misses one.
 func (r *retirer) retire(ctx context.Context) error {
-	due, err := r.cfg.Ledger.Retirable(ctx, rules.Retention{Age: r.cfg.KeepEnded, Crawls: r.cfg.MaxEnded}, catalog.Batch)
+	due, err := ledger.Read(ctx, r.cfg.Ledger, func(s *rules.State) ([]*wire.RetiredCrawl, error) {
+		return s.Catalog.Retirable(time.Now(), rules.Retention{Age: r.cfg.KeepEnded, Crawls: r.cfg.MaxEnded}, catalog.Batch), nil
+	})
 	if err != nil {
 		return err
 	}
@@ -199,7 +201,7 @@ func (r *retirer) removeLateFiles(ctx context.Context) (failure error) {
 
 // purge removes the files of deleted crawls. That needs no room in the store, and so does not wait for the catalog.
 func (r *retirer) purge(ctx context.Context) error {
-	now, deletions := time.Now(), r.cfg.Ledger.Deletions()
+	now, deletions := time.Now(), ledger.View(r.cfg.Ledger, (*rules.Catalog).Deletions)
 	expired := map[string]bool{} // before the objects are removed, so that none can land in between
 	for id, d := range deletions {
 		expired[id] = now.Sub(time.Unix(0, d.At)) > deletionLife && d.Removed

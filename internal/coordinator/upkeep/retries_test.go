@@ -11,6 +11,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -54,7 +55,7 @@ func (f *family) check(w *world) {
 		}
 	}
 	for _, id := range f.visible {
-		if of := f.retried[id]; of != "" && !slices.Contains(w.ledger.Retries(of), id) {
+		if of := f.retried[id]; of != "" && !slices.Contains(ledger.Ask(w.ledger, (*rules.Catalog).Retries, of), id) {
 			w.Errorf("crawl %s does not name its retry", of)
 		}
 	}
@@ -95,7 +96,7 @@ func TestADeletedCrawlsPagesLastExactlyAsLongAsItsRetries(t *testing.T) {
 					f.check(w)
 				}
 			}
-			if left := must(w.ledger.Tenant(w.ctx, "library")).Bytes; left != 0 {
+			if left := must(ledger.Read(w.ctx, w.ledger, func(s *rules.State) (ledger.Tenant, error) { return s.Accounts.Tenant("library") })).Bytes; left != 0 {
 				w.Errorf("seed %d: the tenant is still charged %d bytes", seed, left)
 			}
 		})

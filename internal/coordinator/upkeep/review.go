@@ -6,6 +6,8 @@ import (
 	"context"
 	"sync/atomic"
 
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -30,7 +32,7 @@ func (r *retirer) encryptLedger(ctx context.Context) error {
 // encryptCatalog takes the next few retired crawls that have secrets, and reports whether there are more.
 func (r *retirer) encryptCatalog(ctx context.Context) (more bool, _ error) {
 	review, changing := &r.review, r.cfg.Ledger.Cipher().OldSecret != ""
-	if review.done || changing && r.cfg.Ledger.Catalog().GetOld() == wire.OldRecords_OLD_MOVING {
+	if review.done || changing && ledger.View(r.cfg.Ledger, (*rules.Catalog).Root).GetOld() == wire.OldRecords_OLD_MOVING {
 		return false, nil
 	}
 	if changing {

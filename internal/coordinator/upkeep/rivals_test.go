@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/sys/wait"
@@ -45,7 +47,7 @@ func (v *vault) tryOut(restore func(use func(*vault)), id string) {
 	restore(func(trial *vault) {
 		check(trial.delete(trial.catalog, id))
 		time.Sleep(20 * time.Minute)
-		if record, _ := trial.ledger.Replica(); record.GetBehindSince() == 0 {
+		if record, _ := ledger.View2(trial.ledger, (*rules.Checks).Replica); record.GetBehindSince() == 0 {
 			v.Error("the trial does not show that it has no replica")
 		}
 	})

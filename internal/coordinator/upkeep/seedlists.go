@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store/seedlist"
 )
 
@@ -46,7 +47,7 @@ func (s *listSweeper) list(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	garbage, err := s.cfg.Ledger.UnknownSeedLists(ctx, stored)
+	garbage, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) ([]string, error) { return slices.DeleteFunc(stored, state.SeedLists.Has), nil })
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store/seedlist"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -24,7 +25,7 @@ func TestSeedListsAreDeletedOnceNothingNeedsThem(t *testing.T) {
 			id := store(must(w.ledger.BeginSeedList(w.ctx, "t", time.Now().Add(time.Minute))))
 			if life > 0 {
 				record := &wire.SeedListRecord{Tenant: "t", Expires: time.Now().Add(life).UnixNano(), Seeds: 1, First: "http://a.test/"}
-				check(w.ledger.CompleteSeedList(w.ctx, id, record))
+				check(w.ledger.Update(w.ctx, func(s *rules.State, tx *rules.Tx) error { return s.SeedLists.Complete(tx, id, record) }))
 			}
 			return id
 		}
@@ -40,7 +41,10 @@ func TestSeedListsAreDeletedOnceNothingNeedsThem(t *testing.T) {
 		spec := crawl.DefaultSpec()
 		spec.SeedList = named
 		c := must(w.ledger.Submit(w.ctx, "t", spec, ""))
-		check(w.ledger.CloseSeedList(w.ctx, named))
+		check(w.ledger.Update(w.ctx, func(s *rules.State, tx *rules.Tx) error {
+			s.SeedLists.Close(tx, named)
+			return nil
+		}))
 		_, err := w.ledger.Submit(w.ctx, "t", spec, "")
 		if _, refused := errors.AsType[*ledger.BoundError](err); !refused {
 			t.Errorf("naming a closed list: %v", err)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -50,7 +51,7 @@ func (k *tableKeeper) begin(collection string) (name string, done func()) {
 	return name, func() {
 		k.mu.Lock()
 		defer k.mu.Unlock()
-		if delete(k.making, name); !k.cfg.Ledger.HasTable(collection, name) {
+		if delete(k.making, name); !ledger.View(k.cfg.Ledger, func(s *rules.State) bool { return s.Collections.HasTable(collection, name) }) {
 			k.sweepAt = wait.Earliest(k.sweepAt, time.Now().Add(tableSweepAfter))
 		}
 	}
@@ -61,7 +62,7 @@ func (k *tableKeeper) isUnusedLocked(object string) bool {
 	collection, rest, _ := strings.Cut(strings.TrimPrefix(table, tablesPrefix), "/")
 	number, _, _ := strings.Cut(rest, "-")
 	epoch, err := strconv.ParseInt(number, 10, 64)
-	return err == nil && epoch <= k.cfg.Term.Epoch && !k.making[table] && !k.cfg.Ledger.HasTable(collection, table)
+	return err == nil && epoch <= k.cfg.Term.Epoch && !k.making[table] && !ledger.View(k.cfg.Ledger, func(s *rules.State) bool { return s.Collections.HasTable(collection, table) })
 }
 
 func (k *tableKeeper) note(objects ...string) {
@@ -84,7 +85,7 @@ func (k *tableKeeper) suspect(tables []*wire.CollectionTable) {
 // noteDroppedBacklogs finds those of deleted collections.
 func (k *tableKeeper) noteDroppedBacklogs() {
 	before := k.backlogs
-	k.backlogs = k.cfg.Ledger.BacklogObjects()
+	k.backlogs = ledger.View(k.cfg.Ledger, (*rules.Collections).BacklogObjects)
 	k.note(slices.DeleteFunc(before, func(object string) bool {
 		_, stays := slices.BinarySearch(k.backlogs, object)
 		return stays

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
 
 // abandonedEvery is about how long users see an upload that broke beside its repeat.
@@ -12,7 +14,7 @@ const abandonedEvery = 15 * time.Second
 
 // deleteAbandonedUploads removes what no tenant is charged for.
 func (k *Keeper) deleteAbandonedUploads(ctx context.Context, crawls catalog.Catalog) error {
-	for _, id := range k.cfg.Ledger.AbandonedUploads() {
+	for _, id := range ledger.Ask(k.cfg.Ledger, (*rules.Crawls).AbandonedUploads, time.Now()) {
 		c, err := k.cfg.Ledger.Cancel(ctx, id)
 		if err == nil && c.Head.Position.GetImport().GetFiles() == 0 {
 			err = crawls.Delete(ctx, c)

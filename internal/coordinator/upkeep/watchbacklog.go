@@ -69,7 +69,7 @@ func (k *backlogKeeper) start(ctx context.Context) error {
 	for lane := range k.turns {
 		free[lane.large]--
 	}
-	for _, due := range k.cfg.Ledger.DueBacklogs() {
+	for _, due := range ledger.View(k.cfg.Ledger, (*rules.Collections).DueBacklogs) {
 		lane := backlogLane{due.Collection.Tenant, isLarge(due.Crawls[0])}
 		switch {
 		case k.turns[lane], !k.rests[lane].IsZero(), now.Before(k.failed[due.Crawls[0].ID].again):
@@ -127,7 +127,9 @@ func (k *backlogKeeper) update(ctx context.Context, due rules.DueBacklog, end ti
 	}
 	// It goes on until it knows the outcome, since a list that may yet land must not be deleted.
 	isKnown := func(err error) bool { return !errors.Is(err, ledger.ErrUnavailable) }
-	err := wait.Retry(ctx, isKnown, func() error { return k.cfg.Term.ChangeBacklog(ctx, *change) })
+	err := wait.Retry(ctx, isKnown, func() error {
+		return k.cfg.Term.Update(ctx, func(s *rules.State, t *rules.Tx) { s.Collections.ChangeBacklog(t, *change) })
+	})
 	if replaced := due.Backlog.GetList(); err == nil && replaced != nil {
 		k.indexer.tables.note(replaced.Object)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -63,7 +64,7 @@ func (w *world) catchUp() {
 	behind := func(r ledger.Root) bool { return !pack.AllSealed(r.Head) || archive.NextMerge(r.Files, false) != nil }
 	for waiting := true; waiting; {
 		time.Sleep(time.Second)
-		roots, err := w.ledger.Roots(w.ctx)
+		roots, err := ledger.Read(w.ctx, w.ledger, func(s *rules.State) ([]ledger.Root, error) { return s.Storage.Roots(), nil })
 		waiting = err != nil || slices.ContainsFunc(roots, behind)
 	}
 	must(w.leaders.Lead(w.ctx, "nobody"))

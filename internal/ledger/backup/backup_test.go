@@ -61,8 +61,8 @@ func TestOnlyARestoreCountsAsTheLossOfALease(t *testing.T) {
 			}
 			s.restart(disk)
 			s.awaitService()
-			if l := s.members[0]; l.LastLeave().Before(restarted) == restored || l.Reloaded().Before(restarted) {
-				t.Errorf("restored: %v. It restarted at %v; the last lease ended at %v, and it reloaded at %v", restored, restarted, l.LastLeave(), l.Reloaded())
+			if l := s.members[0]; ledger.View(l.Ledger, (*rules.Workers).LastLeave).Before(restarted) == restored || ledger.View(l.Ledger, (*rules.Workers).Reloaded).Before(restarted) {
+				t.Errorf("restored: %v. It restarted at %v; the last lease ended at %v, and it reloaded at %v", restored, restarted, ledger.View(l.Ledger, (*rules.Workers).LastLeave), ledger.View(l.Ledger, (*rules.Workers).Reloaded))
 			}
 		})
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -206,14 +207,16 @@ func TestAScheduleWaitsUntilItsLastRunIsShownAsFinished(t *testing.T) {
 		var ids []string
 		named := func() (are []bool) {
 			for _, id := range ids {
-				are = append(are, must(l.Schedule(s.ctx, id)).Runs.Name != "")
+				are = append(are, must(ledger.Read(s.ctx, l.Ledger, func(state *rules.State) (ledger.Schedule, error) { return state.Schedules.Get(id) })).Runs.Name != "")
 			}
 			return are
 		}
 		schedule := func(first time.Time) (lastRun func() string) {
 			id := must(l.CreateSchedule(s.ctx, "tenant", spec, "", "", &wire.ScheduleRecord{Cron: "* * * * *", Timezone: "UTC"}, first)).ID
 			ids = append(ids, id)
-			return func() string { return must(l.Schedule(s.ctx, id)).Runs.Crawl }
+			return func() string {
+				return must(ledger.Read(s.ctx, l.Ledger, func(state *rules.State) (ledger.Schedule, error) { return state.Schedules.Get(id) })).Runs.Crawl
+			}
 		}
 		s.submit() // so that there is a worker
 		lastRun := schedule(time.Now())

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -121,7 +122,9 @@ func TestARestartedCoordinatorLearnsToShowWhatTheOthersDo(t *testing.T) {
 					s.members[i].kill()
 					s.startWith(i, func(storetest.Call) storetest.Fault { return storetest.Fault{Err: storetest.ErrInjected} })
 					s.awaitService()
-					s.members[i].LearnForgotten(s.members[(i+2)%3].Recall)
+					s.members[i].LearnForgotten(func(asked *wire.Recollections) *wire.Recollections {
+						return ledger.Ask(s.members[(i+2)%3].Ledger, (*rules.Crawls).Recall, asked)
+					})
 					s.wantShown(h, c.shown, c.saved)
 				}
 				s.mendStore()

@@ -7,6 +7,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -23,7 +24,9 @@ func TestARunThatARestoreUndoesComesBackAsTheSameCrawl(t *testing.T) {
 			spec, due := crawl.DefaultSpec(), time.Now().Add(5*time.Second)
 			spec.Seeds = []string{"http://news.test/"}
 			id := must(s.members[0].CreateSchedule(s.ctx, "tenant", spec, "", "", &wire.ScheduleRecord{Cron: "@yearly", Timezone: "UTC"}, due)).ID
-			run := func() string { return must(s.members[0].Schedule(s.ctx, id)).Runs.Crawl }
+			run := func() string {
+				return must(ledger.Read(s.ctx, s.members[0].Ledger, func(state *rules.State) (ledger.Schedule, error) { return state.Schedules.Get(id) })).Runs.Crawl
+			}
 			s.lead()
 			time.Sleep(time.Until(due.Add(after)))
 			s.cutStore()
@@ -59,7 +62,7 @@ func TestARunThatHasWaitedForTheStoreGetsAnIDOfItsOwnTime(t *testing.T) {
 		time.Sleep(time.Second)
 		s.mendStore()
 		time.Sleep(5 * time.Second)
-		if run := must(s.members[0].Schedule(s.ctx, id)).Runs.Crawl; run <= earlier {
+		if run := must(ledger.Read(s.ctx, s.members[0].Ledger, func(state *rules.State) (ledger.Schedule, error) { return state.Schedules.Get(id) })).Runs.Crawl; run <= earlier {
 			s.Errorf("the run %q does not sort after %s", run, earlier)
 		}
 	})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -23,7 +24,10 @@ func TestARestoreKeepsNamedTokensAndBringsNoneBack(t *testing.T) {
 				_, kept := create()
 				s.cutStore()
 				for range 2 { // The second try finds it gone.
-					if err := cmp.Or(s.members[0].DeleteToken(s.ctx, "library", id), s.members[0].Confirm(s.ctx)); !errors.Is(err, ledger.ErrUnconfirmed) {
+					if err := cmp.Or(s.members[0].Ledger.Update(s.ctx, func(state *rules.State, tx *rules.Tx) error {
+						state.Accounts.DeleteToken(tx, "library", id)
+						return nil
+					}), s.members[0].Confirm(s.ctx)); !errors.Is(err, ledger.ErrUnconfirmed) {
 						t.Errorf("a deletion that a restore would undo: %v", err)
 					}
 				}
@@ -31,7 +35,10 @@ func TestARestoreKeepsNamedTokensAndBringsNoneBack(t *testing.T) {
 					t.Errorf("the deleted token, while the store is away: %v", err)
 				}
 				s.mendStore()
-				if err := cmp.Or(s.members[0].DeleteToken(s.ctx, "library", id), s.members[0].Confirm(s.ctx)); err != nil {
+				if err := cmp.Or(s.members[0].Ledger.Update(s.ctx, func(state *rules.State, tx *rules.Tx) error {
+					state.Accounts.DeleteToken(tx, "library", id)
+					return nil
+				}), s.members[0].Confirm(s.ctx)); err != nil {
 					t.Fatal(err)
 				}
 				if disks == "empty" {

@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -115,12 +116,12 @@ func TestARunWhoseFinishIsTakenBackIsNotItsSchedulesBase(t *testing.T) {
 			s.tasks.Go(func() { _ = term.Run(s.ctx) })
 			id := must(l.CreateSchedule(s.ctx, "tenant", spec, "", "", &wire.ScheduleRecord{Cron: "* * * * *", Timezone: "UTC", Dedup: true}, time.Now())).ID
 			time.Sleep(time.Second)
-			h := &holding{id: must(l.Schedule(s.ctx, id)).Runs.Crawl}
+			h := &holding{id: must(ledger.Read(s.ctx, l.Ledger, func(state *rules.State) (ledger.Schedule, error) { return state.Schedules.Get(id) })).Runs.Crawl}
 			s.follow(h)
 			s.finishUnseen(h, term)
-			before := must(l.Schedule(s.ctx, id)).Runs.Base
+			before := must(ledger.Read(s.ctx, l.Ledger, func(state *rules.State) (ledger.Schedule, error) { return state.Schedules.Get(id) })).Runs.Base
 			must(s.changeTo(state, h))
-			if after := must(l.Schedule(s.ctx, id)).Runs.Base; before != h.id || after != "" {
+			if after := must(ledger.Read(s.ctx, l.Ledger, func(state *rules.State) (ledger.Schedule, error) { return state.Schedules.Get(id) })).Runs.Base; before != h.id || after != "" {
 				t.Errorf("the base was %q, and is %q once the run is %s", before, after, state)
 			}
 		})

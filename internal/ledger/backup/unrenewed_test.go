@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire/timing"
 )
 
@@ -18,7 +20,7 @@ func TestARestoreFromDisksOfAnEarlierEpochCountsItsOwnTimeAgainstLostLeases(t *t
 		began := time.Now()
 		s.restart(old)
 		s.awaitService()
-		if over := s.members[0].LastLeave().Sub(began); over > timing.LeaseTTL+timing.RenewEvery {
+		if over := ledger.View(s.members[0].Ledger, (*rules.Workers).LastLeave).Sub(began); over > timing.LeaseTTL+timing.RenewEvery {
 			t.Errorf("lost leases are taken to last for %v after the restart", over)
 		}
 	})

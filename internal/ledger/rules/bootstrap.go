@@ -41,7 +41,7 @@ func (s *Backup) hasInheritedToken(head *wire.Head) bool {
 
 // PrepareHeads prepares the ledger's values, by key, for a new epoch.
 //
-// A head keeps its token, so that its holder can go on: see Tx.commit. Users have been shown no later token,
+// A head keeps its token, so that its holder can go on: see Workers.commit. Users have been shown no later token,
 // since they see only backed-up ones. The exception is a crawl that has yet to commit, which therefore gets a new one.
 func PrepareHeads(values map[string][]byte, epoch int64) error {
 	for key, value := range values {

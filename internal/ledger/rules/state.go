@@ -31,6 +31,7 @@ var (
 // a part, since all parts are replaced when the ledger is loaded afresh.
 type State struct {
 	config Config
+	parts  []part // all that follow
 
 	// The core, on which the other parts rest.
 	keys       *keyIndex
@@ -59,19 +60,41 @@ type State struct {
 	Webhooks *Webhooks
 }
 
+// A part owns the state of one subject.
+type part interface {
+	// init makes it empty, and takes what it needs of the others.
+	init(*State)
+}
+
+// Part is the whole State, or a part of it that other packages may ask.
+type Part interface {
+	State | Requests | Backup | Clock | Crawls | Queue | Workers | Hosts | SeedLists | Schedules |
+		Collections | Catalog | Storage | Checks | Accounts | Secrets | Webhooks
+}
+
+// PartOf returns a State's part of a type.
+func PartOf[P Part](s *State) *P {
+	for _, part := range s.parts {
+		if found, ok := any(part).(*P); ok {
+			return found
+		}
+	}
+	return any(s).(*P)
+}
+
 // NewState returns an empty State.
 func NewState(config Config) *State {
 	if config.Retirements == nil {
 		config.Retirements = noListener{}
 	}
 	s := &State{config: config}
-	parts := []interface{ init(*State) }{
+	s.parts = []part{
 		allocate(&s.keys), allocate(&s.footprints), allocate(&s.Requests), allocate(&s.Backup), allocate(&s.Clock),
 		allocate(&s.Crawls), allocate(&s.Queue), allocate(&s.Workers), allocate(&s.Hosts), allocate(&s.SeedLists), allocate(&s.Schedules),
 		allocate(&s.Collections), allocate(&s.Catalog), allocate(&s.Storage), allocate(&s.Checks),
 		allocate(&s.Accounts), allocate(&s.Secrets), allocate(&s.Webhooks),
 	}
-	for _, part := range parts { // Parts need each other, so all must exist first.
+	for _, part := range s.parts { // Parts need each other, so all must exist first.
 		part.init(s)
 	}
 	return s

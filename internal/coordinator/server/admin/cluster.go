@@ -7,6 +7,8 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/public"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire/timing"
 )
 
@@ -37,7 +39,7 @@ func (s *Service) whoAmI(ctx context.Context, caller httpapi.Caller, _ *struct{}
 	if caller.Tenant == api.OperatorTenant {
 		return httpapi.ReplyWith(me, nil)
 	}
-	tenant, err := s.cfg.Ledger.Tenant(ctx, caller.Tenant)
+	tenant, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) (ledger.Tenant, error) { return state.Accounts.Tenant(caller.Tenant) })
 	me.Limits, me.Use = publicLimits(tenant.Record.GetLimits()), new(s.useOf(tenant))
 	return httpapi.ReplyWith(me, err)
 }
@@ -48,8 +50,8 @@ func (s *Service) cluster(ctx context.Context, _ httpapi.Caller, _ *struct{}) (*
 
 // Cluster describes the live workers.
 func (s *Service) Cluster(ctx context.Context) (api.Cluster, error) {
-	c, err := s.cfg.Ledger.Cluster(ctx)
-	leader, _ := s.cfg.Ledger.Leader()
+	c, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) (ledger.Cluster, error) { return state.Workers.Cluster(), nil })
+	leader, _ := ledger.View2(s.cfg.Ledger, (*rules.Workers).Leader)
 	cluster := api.Cluster{
 		MaxRunning: c.MaxRunning, Running: c.Running, Queued: c.Queued, Leader: s.cfg.Names[leader],
 		LeaseTTLMS: timing.LeaseTTL.Milliseconds(), Workers: make([]api.Worker, len(c.Workers)), Renderers: s.cfg.Observer.Renderers(),

@@ -65,7 +65,7 @@ func canMatch(name string) bool {
 // storedNames returns the names under which a host has a politeness. Earlier releases kept a final dot.
 func (s *Service) storedNames(ctx context.Context, host string) ([]string, error) {
 	err := s.cfg.Ledger.Sync(ctx)
-	hosts, _ := s.cfg.Ledger.Hosts()
+	hosts, _ := ledger.View2(s.cfg.Ledger, (*rules.Hosts).List)
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(hosts)), func(name string) bool { return gate.HostName(name) != host }), err
 }
 
@@ -73,7 +73,7 @@ func (s *Service) listHosts(ctx context.Context, _ httpapi.Caller, _ *struct{}) 
 	if err := s.cfg.Ledger.Sync(ctx); err != nil {
 		return nil, err
 	}
-	hosts, _ := s.cfg.Ledger.Hosts()
+	hosts, _ := ledger.View2(s.cfg.Ledger, (*rules.Hosts).List)
 	list := api.HostList{Hosts: make([]api.HostPolicy, 0, len(hosts))}
 	for _, host := range slices.Sorted(maps.Keys(hosts)) {
 		list.Hosts = append(list.Hosts, describeHost(host, hosts[host]))
@@ -152,7 +152,7 @@ func (s *Service) getHost(ctx context.Context, _ httpapi.Caller, in *HostPath) (
 	if err != nil {
 		return nil, err
 	}
-	record, err := s.cfg.Ledger.Host(ctx, append(names, host)[0])
+	record, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) (*wire.HostRecord, error) { return state.Hosts.Get(append(names, host)[0]) })
 	return httpapi.ReplyWith(describeHost(host, record), err)
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
@@ -42,7 +43,7 @@ func (s *Service) profileWorker(w http.ResponseWriter, r *http.Request) {
 // fetchProfile asks the worker of this name, under its latest lease.
 func (s *Service) fetchProfile(ctx context.Context, worker string, request *wire.ProfileRequest) ([]byte, error) {
 	var latest *wire.LeaseRecord
-	leases, _ := s.cfg.Ledger.Leases()
+	leases, _ := ledger.View2(s.cfg.Ledger, (*rules.Workers).Leases)
 	for _, record := range leases {
 		if record.Lease.Name == worker && record.Serial >= latest.GetSerial() {
 			latest = record

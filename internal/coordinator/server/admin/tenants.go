@@ -5,11 +5,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/coordinator/server/owned"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -60,7 +62,7 @@ func (s *Service) createTenant(ctx context.Context, caller httpapi.Caller, in *c
 }
 
 func (s *Service) listTenants(ctx context.Context, _ httpapi.Caller, _ *struct{}) (*httpapi.Reply[api.TenantList], error) {
-	all, err := s.cfg.Ledger.Tenants(ctx)
+	all, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) ([]ledger.Tenant, error) { return state.Accounts.Tenants(), nil })
 	list := api.TenantList{Tenants: make([]api.Tenant, len(all))}
 	for i, tenant := range all {
 		list.Tenants[i] = s.describeTenant(tenant)
@@ -69,7 +71,7 @@ func (s *Service) listTenants(ctx context.Context, _ httpapi.Caller, _ *struct{}
 }
 
 func (s *Service) getTenant(ctx context.Context, _ httpapi.Caller, in *TenantPath) (*httpapi.Reply[api.Tenant], error) {
-	tenant, err := s.cfg.Ledger.Tenant(ctx, in.Name)
+	tenant, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) (ledger.Tenant, error) { return state.Accounts.Tenant(in.Name) })
 	if err != nil {
 		return nil, err
 	}
@@ -82,10 +84,12 @@ type updateTenantInput struct {
 }
 
 func (s *Service) updateTenant(ctx context.Context, caller httpapi.Caller, in *updateTenantInput) (*httpapi.Reply[api.Tenant], error) {
-	err := s.cfg.Ledger.SetLimits(ctx, in.Name, func(stored *wire.TenantLimits) *wire.TenantLimits {
-		limits := publicLimits(stored)
-		in.Body.ApplyTo(&limits)
-		return storedLimits(limits)
+	err := s.cfg.Ledger.Update(ctx, func(state *rules.State, t *rules.Tx) error {
+		return state.Accounts.SetLimits(t, in.Name, func(stored *wire.TenantLimits) *wire.TenantLimits {
+			limits := publicLimits(stored)
+			in.Body.ApplyTo(&limits)
+			return storedLimits(limits)
+		})
 	})
 	if err != nil {
 		return nil, err
@@ -99,7 +103,7 @@ func (s *Service) rotateToken(ctx context.Context, _ httpapi.Caller, in *TenantP
 }
 
 func (s *Service) revokeToken(ctx context.Context, _ httpapi.Caller, in *TenantPath) (*struct{}, error) {
-	return nil, s.cfg.Ledger.RevokeToken(ctx, in.Name)
+	return nil, s.cfg.Ledger.Update(ctx, func(state *rules.State, t *rules.Tx) error { return state.Accounts.SetToken(t, in.Name, nil) })
 }
 
 // Account returns a tenant. The operator has no record, and gets one without bounds.
@@ -107,7 +111,7 @@ func (s *Service) Account(ctx context.Context, tenant string) (ledger.Tenant, er
 	if tenant == api.OperatorTenant {
 		return ledger.Tenant{Name: tenant, Record: &wire.TenantRecord{Limits: storedLimits(unbounded())}}, nil
 	}
-	return s.cfg.Ledger.Tenant(ctx, tenant)
+	return ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) (ledger.Tenant, error) { return state.Accounts.Tenant(tenant) })
 }
 
 func (s *Service) describeTenant(t ledger.Tenant) api.Tenant {
@@ -152,7 +156,7 @@ func convert[To, From int | int64](n *From) *To {
 const maxHeldShown = 100
 
 func (s *Service) heldOf(tenant string) (held []api.HeldCrawl) {
-	for _, h := range s.cfg.Ledger.Holds(tenant, maxHeldShown) {
+	for _, h := range ledger.View(s.cfg.Ledger, func(state *rules.State) []rules.Hold { return state.Catalog.Holds(tenant, time.Now(), maxHeldShown) }) {
 		held = append(held, api.HeldCrawl{Crawl: h.Crawl, Bytes: h.Bytes, Reason: string(h.Reason), Advice: owned.HoldAdvice(h.Reason)})
 	}
 	return held

@@ -61,7 +61,9 @@ func describeToken(t *wire.TokenRecord) api.Token {
 }
 
 func (s *Service) listTokens(ctx context.Context, caller httpapi.Caller, _ *struct{}) (*httpapi.Reply[api.TokenList], error) {
-	tokens, err := s.cfg.Ledger.Tokens(ctx, caller.Tenant)
+	tokens, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) ([]*wire.TokenRecord, error) {
+		return state.Accounts.Tokens(caller.Tenant), nil
+	})
 	list := api.TokenList{Tokens: []api.Token{}}
 	for _, token := range tokens {
 		list.Tokens = append(list.Tokens, describeToken(token))
@@ -70,12 +72,17 @@ func (s *Service) listTokens(ctx context.Context, caller httpapi.Caller, _ *stru
 }
 
 func (s *Service) deleteToken(ctx context.Context, caller httpapi.Caller, in *httpapi.IDPath) (*struct{}, error) {
-	tokens, err := s.cfg.Ledger.Tokens(ctx, caller.Tenant)
+	tokens, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) ([]*wire.TokenRecord, error) {
+		return state.Accounts.Tokens(caller.Tenant), nil
+	})
 	if err != nil {
 		return nil, err
 	}
 	if !slices.ContainsFunc(tokens, func(token *wire.TokenRecord) bool { return token.Id == in.ID }) {
 		return nil, ledger.ErrNoToken
 	}
-	return nil, s.cfg.Ledger.DeleteToken(ctx, caller.Tenant, in.ID)
+	return nil, s.cfg.Ledger.Update(ctx, func(state *rules.State, t *rules.Tx) error {
+		state.Accounts.DeleteToken(t, caller.Tenant, in.ID)
+		return nil
+	})
 }

@@ -109,7 +109,9 @@ func (s *Service) describeWebhook(caller httpapi.Caller, hook ledger.Webhook) ap
 }
 
 func (s *Service) listWebhooks(ctx context.Context, caller httpapi.Caller, _ *struct{}) (*httpapi.Reply[api.WebhookList], error) {
-	hooks, err := s.cfg.Ledger.Webhooks(ctx, caller.ListsFor(""))
+	hooks, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) ([]ledger.Webhook, error) {
+		return state.Webhooks.List(caller.ListsFor("")), nil
+	})
 	list := api.WebhookList{Webhooks: []api.Webhook{}}
 	for _, hook := range hooks {
 		list.Webhooks = append(list.Webhooks, s.describeWebhook(caller, hook))
@@ -118,7 +120,7 @@ func (s *Service) listWebhooks(ctx context.Context, caller httpapi.Caller, _ *st
 }
 
 func (s *Service) ownedWebhook(ctx context.Context, caller httpapi.Caller, id string) (ledger.Webhook, error) {
-	hook, err := s.cfg.Ledger.Webhook(ctx, id)
+	hook, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) (ledger.Webhook, error) { return state.Webhooks.Get(id) })
 	if err != nil || !caller.Sees(hook.Tenant) {
 		return ledger.Webhook{}, cmp.Or(err, ledger.ErrNoWebhook)
 	}
@@ -138,5 +140,8 @@ func (s *Service) deleteWebhook(ctx context.Context, caller httpapi.Caller, in *
 	if err != nil {
 		return nil, err
 	}
-	return nil, s.cfg.Ledger.DeleteWebhook(ctx, hook)
+	return nil, s.cfg.Ledger.Update(ctx, func(state *rules.State, t *rules.Tx) error {
+		state.Webhooks.Delete(t, hook.Tenant, hook.Id)
+		return nil
+	})
 }

@@ -57,7 +57,7 @@ func (s *Service) createBlock(ctx context.Context, caller httpapi.Caller, in *cr
 		if err := caller.MustBe(httpapi.Operator, "block for another tenant"); err != nil {
 			return nil, err
 		}
-		if _, err := s.cfg.Ledger.Tenant(ctx, block.Tenant); err != nil {
+		if _, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) (ledger.Tenant, error) { return state.Accounts.Tenant(block.Tenant) }); err != nil {
 			return nil, err
 		}
 	}
@@ -75,7 +75,9 @@ func (s *Service) describeCovering(ctx context.Context, block *wire.Block) api.B
 	const mostCollections, capturesPerCall = 1000, 1000
 	ctx, cancel := context.WithTimeout(ctx, countTime)
 	defer cancel()
-	collections, err := s.cfg.Ledger.Collections(ctx, block.Tenant, "", mostCollections)
+	collections, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) ([]ledger.Collection, error) {
+		return state.Collections.List(block.Tenant, "", mostCollections), nil
+	})
 	coverage, all := public.NewCoverage(block), err == nil && len(collections) < mostCollections
 	for _, c := range collections {
 		all = coverage.Add(ctx, s.cfg.Archives.Captures(c)) && all
@@ -99,8 +101,10 @@ func (s *Service) aimBlock(ctx context.Context, caller httpapi.Caller, block *wi
 		block.Tenant, block.Url = cited.Tenant, cited.URL
 	}
 	if block.Tenant == "" && caller.Operator {
-		own, err := s.cfg.Ledger.Collections(ctx, caller.Tenant, "", 1)
-		all, failure := s.cfg.Ledger.Collections(ctx, "", "", 1)
+		own, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) ([]ledger.Collection, error) {
+			return state.Collections.List(caller.Tenant, "", 1), nil
+		})
+		all, failure := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) ([]ledger.Collection, error) { return state.Collections.List("", "", 1), nil })
 		if err = cmp.Or(err, failure); err != nil {
 			return err
 		} else if len(own) < len(all) {
@@ -117,7 +121,9 @@ func (s *Service) cited(ctx context.Context, caller httpapi.Caller, url string) 
 	if !ok || !cited.Elsewhere {
 		return cited, ok, nil
 	}
-	c, err := s.cfg.Ledger.Collection(ctx, cited.Tenant, cited.Collection)
+	c, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) (ledger.Collection, error) {
+		return state.Collections.Get(cited.Tenant, cited.Collection)
+	})
 	if errors.Is(err, ledger.ErrNotFound) {
 		return cited, false, nil
 	}
@@ -166,14 +172,14 @@ func (s *Service) listBlocks(ctx context.Context, caller httpapi.Caller, _ *stru
 		return nil, err
 	}
 	list := api.BlockList{Blocks: []api.Block{}}
-	for _, block := range s.cfg.Ledger.Blocks(caller.ListsFor("")) {
+	for _, block := range ledger.Ask(s.cfg.Ledger, (*rules.Accounts).Blocks, caller.ListsFor("")) {
 		list.Blocks = append(list.Blocks, describeBlock(block))
 	}
 	return httpapi.ReplyWith(list, nil)
 }
 
 func (s *Service) ownedBlock(ctx context.Context, caller httpapi.Caller, id string) (*wire.Block, error) {
-	block, err := s.cfg.Ledger.Block(ctx, id)
+	block, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) (*wire.Block, error) { return state.Accounts.Block(id) })
 	if err != nil || !caller.Sees(block.Tenant) {
 		return nil, cmp.Or(err, ledger.ErrNoBlock)
 	}
@@ -193,20 +199,26 @@ func (s *Service) deleteBlock(ctx context.Context, caller httpapi.Caller, in *ht
 	if err != nil {
 		return nil, err
 	}
-	return nil, s.cfg.Ledger.DeleteBlock(ctx, block)
+	return nil, s.cfg.Ledger.Update(ctx, func(state *rules.State, t *rules.Tx) error {
+		state.Accounts.DeleteBlock(t, block)
+		return nil
+	})
 }
 
 func (s *Service) setReleased(released bool) func(context.Context, httpapi.Caller, *httpapi.CrawlPath) (*httpapi.Reply[api.Crawl], error) {
 	return func(ctx context.Context, caller httpapi.Caller, in *httpapi.CrawlPath) (*httpapi.Reply[api.Crawl], error) {
 		c, err := s.cfg.Owned.Crawl(ctx, caller, in.ID)
 		if errors.Is(err, ledger.ErrNoCrawl) {
-			if c, err = s.cfg.Catalog.Needed(ctx, caller.ListsFor(""), in.ID); err == nil && !s.cfg.Ledger.LeavesCaptures(c) {
+			if c, err = s.cfg.Catalog.Needed(ctx, caller.ListsFor(""), in.ID); err == nil && !ledger.Ask(s.cfg.Ledger, (*rules.Collections).LeavesCaptures, c) {
 				err = ledger.ErrNoCrawl
 			}
 		}
 		if err == nil {
 			ledger.OnCrawlOf(ctx, c.Record.Tenant)
-			err = s.cfg.Ledger.SetReleased(ctx, c.ID, released)
+			err = s.cfg.Ledger.Update(ctx, func(state *rules.State, t *rules.Tx) error {
+				state.Accounts.SetReleased(t, c.ID, released)
+				return nil
+			})
 		}
 		return httpapi.ReplyWith(s.cfg.Crawls.Answer(c, err))
 	}

@@ -98,7 +98,9 @@ func (s *Service) getCollection(ctx context.Context, caller httpapi.Caller, in *
 }
 
 func (s *Service) listCollections(ctx context.Context, caller httpapi.Caller, query *api.CollectionQuery) (*httpapi.Reply[api.CollectionPage], error) {
-	all, err := s.cfg.Ledger.Collections(ctx, caller.ListsFor(query.Tenant), query.Cursor, query.Limit+1)
+	all, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) ([]ledger.Collection, error) {
+		return state.Collections.List(caller.ListsFor(query.Tenant), query.Cursor, query.Limit+1), nil
+	})
 	page, size := api.CollectionPage{Collections: []api.Collection{}}, 0
 	for i, c := range all {
 		if i == query.Limit || size > httpapi.MaxPageBytes {

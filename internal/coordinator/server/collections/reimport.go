@@ -54,7 +54,7 @@ func (s *Service) followEarlier(ctx context.Context, caller httpapi.Caller, spec
 		case !slices.Equal(c.Seeds, spec.Seeds): // Deleting the import of one list must not take files from that of another.
 		case c.State.Ended():
 			mayHaveFiles := c.Files.DoneBytes+c.Progress.Saved > 0 || c.State == crawl.Cancelled // whose counts can still grow
-			if mayHaveFiles && !s.cfg.Ledger.HasOwnDamage(c.ID) {
+			if mayHaveFiles && !ledger.Ask(s.cfg.Ledger, (*rules.Checks).HasOwnDamage, c.ID) {
 				spec.Import.After = append(spec.Import.After, c.ID)
 			}
 		case !c.Import.Overlaps(spec.Import):

@@ -12,6 +12,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
@@ -93,8 +94,8 @@ func (s *Service) cancel(ctx context.Context, id, key string) (ledger.Crawl, err
 	if err != nil || crawl.State(c.Record.State).Ended() {
 		return c, err
 	}
-	for address, _ := s.cfg.Ledger.Holder(id); address != "" && wait.Sleep(counting, cancelPoll); {
-		address, _ = s.cfg.Ledger.Holder(id)
+	for address, _ := ledger.Ask2(s.cfg.Ledger, (*rules.Crawls).Holder, id); address != "" && wait.Sleep(counting, cancelPoll); {
+		address, _ = ledger.Ask2(s.cfg.Ledger, (*rules.Crawls).Holder, id)
 	}
 	return s.cfg.Ledger.Cancel(ctx, id) // The requests have stopped already.
 }
@@ -151,7 +152,7 @@ func (s *Service) changeState(ctx context.Context, caller httpapi.Caller, id str
 // awaitingHolder returns a write that also waits until the crawl's requests follow it.
 func (s *Service) awaitingHolder(do write) write {
 	return func(ctx context.Context, id, key string) (ledger.Crawl, error) {
-		address, token := s.cfg.Ledger.Holder(id)
+		address, token := ledger.Ask2(s.cfg.Ledger, (*rules.Crawls).Holder, id)
 		c, err := do(ctx, id, key)
 		if err != nil || failpoint.On("unawaited-change") {
 			return c, err

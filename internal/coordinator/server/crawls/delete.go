@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store/pack"
 )
 
@@ -49,7 +50,7 @@ func (s *Service) delete(ctx context.Context, caller httpapi.Caller, id string, 
 func (s *Service) deleteDamaged(ctx context.Context, caller httpapi.Caller, id string, discard bool) error {
 	owners := []string{caller.Tenant}
 	if caller.Operator {
-		tenants, err := s.cfg.Ledger.Tenants(ctx)
+		tenants, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) ([]ledger.Tenant, error) { return state.Accounts.Tenants(), nil })
 		if err != nil {
 			return err
 		}

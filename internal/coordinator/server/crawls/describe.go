@@ -12,6 +12,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/leftout"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -29,7 +30,7 @@ func (s *Service) describe(c ledger.Crawl) api.Crawl {
 	record, position := c.Record, c.Head.Position
 	shown := api.Crawl{
 		ID: c.ID, Tenant: record.Tenant, Spec: shownSpec(c.Spec), SeedCount: int(c.SeedCount()),
-		Schedule: record.Schedule, ScheduledFor: httpapi.OptionalTime(record.Due), Retries: s.cfg.Ledger.Retries(c.ID), Pruned: s.cfg.Ledger.IsPrunedRun(c),
+		Schedule: record.Schedule, ScheduledFor: httpapi.OptionalTime(record.Due), Retries: ledger.Ask(s.cfg.Ledger, (*rules.Catalog).Retries, c.ID), Pruned: ledger.Ask(s.cfg.Ledger, (*rules.Catalog).IsPrunedRun, c),
 		State: crawl.State(record.State), Reason: httpapi.Optional(record.Reason), QueuePosition: httpapi.Optional(c.QueuePosition),
 		CreatedBy: cmp.Or(record.CreatedBy, record.Tenant), CreatedAt: httpapi.TimeOf(record.Created), StartedAt: httpapi.OptionalTime(record.Started), FinishedAt: httpapi.OptionalTime(record.Finished),
 		Progress: crawl.Progress{
@@ -46,7 +47,7 @@ func (s *Service) describe(c ledger.Crawl) api.Crawl {
 		shown.OutsideHosts = append(shown.OutsideHosts, api.OutsideHost{URL: host.Origin + "/", Pages: host.Pages})
 	}
 	slices.SortStableFunc(shown.OutsideHosts, func(a, b api.OutsideHost) int { return cmp.Compare(b.Pages, a.Pages) })
-	shown.Withheld, shown.LimitedBy = c.IsSignedIn() && !s.cfg.Ledger.IsReleased(c.ID), limitedBy(shown)
+	shown.Withheld, shown.LimitedBy = c.IsSignedIn() && !ledger.Ask(s.cfg.Ledger, (*rules.Accounts).IsReleased, c.ID), limitedBy(shown)
 	return shown
 }
 
@@ -179,13 +180,13 @@ func (s *Service) damageWarning(c ledger.Crawl) []api.Warning {
 	if i := pack.NamedGap(gaps); i >= 0 {
 		w.Example = gaps[i].Object
 	}
-	for _, place := range slices.Backward(s.cfg.Ledger.Damage(c.ID)) {
+	for _, place := range slices.Backward(ledger.Ask(s.cfg.Ledger, (*rules.Checks).Damage, c.ID)) {
 		sealedSince := strings.HasPrefix(place.Object, pack.Prefix) && pack.AllSealed(c.Head)
 		if !sealedSince && !slices.ContainsFunc(gaps, func(g *wire.Gap) bool { return g.Object == place.Object }) {
 			w.Count, w.Example = w.Count+1, place.Object
 		}
 	}
-	if s.cfg.Ledger.IsPrunedRun(c) {
+	if ledger.Ask(s.cfg.Ledger, (*rules.Catalog).IsPrunedRun, c) {
 		w.Advice = "keep_days has deleted this run, and some of what it keeps is damaged or missing. Ask the operator to restore that. WASAPI has its other files. Deleting the run takes all its pages out of its collection."
 	}
 	if w.Count == 0 {

@@ -52,7 +52,7 @@ func (s *Service) updateSchedule(ctx context.Context, caller httpapi.Caller, in 
 		err = s.prepare(ctx, caller, shown.Tenant, r.Request().Spec(), write)
 	}
 	if err != nil && s.cfg.Ledger.HasScheduleChange(in.ID, change.caller.Key) { // What it named may have been deleted since.
-		schedule, err = s.cfg.Ledger.Schedule(ctx, in.ID)
+		schedule, err = ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) (ledger.Schedule, error) { return state.Schedules.Get(in.ID) })
 	}
 	if err != nil {
 		return nil, blameCrawl(err)

@@ -59,7 +59,7 @@ func (s *Service) RetryCrawl(ctx context.Context, caller httpapi.Caller, id stri
 	if err != nil {
 		return api.Crawl{}, err
 	}
-	tenant, err := s.cfg.Ledger.Tenant(ctx, old.Record.Tenant)
+	tenant, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) (ledger.Tenant, error) { return state.Accounts.Tenant(old.Record.Tenant) })
 	if err != nil && !errors.Is(err, ledger.ErrNotFound) { // The operator is no tenant, and has no bounds.
 		return api.Crawl{}, err
 	}

@@ -71,7 +71,7 @@ func (s *Service) CreateSchedule(ctx context.Context, caller httpapi.Caller, r a
 		})
 	}
 	if id := s.cfg.Ledger.ScheduleOfKey(caller.Tenant, idempotencyKey); err != nil && id != "" { // as in CreateCrawl
-		schedule, err = s.cfg.Ledger.Schedule(ctx, id)
+		schedule, err = ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) (ledger.Schedule, error) { return state.Schedules.Get(id) })
 	}
 	if err != nil {
 		return api.Schedule{}, blameCrawl(err)
@@ -122,7 +122,7 @@ func describeSchedule(s ledger.Schedule) (api.Schedule, error) {
 
 // Schedule returns one of the caller's schedules.
 func (s *Service) Schedule(ctx context.Context, caller httpapi.Caller, id string) (api.Schedule, error) {
-	schedule, err := s.cfg.Ledger.Schedule(ctx, id)
+	schedule, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) (ledger.Schedule, error) { return state.Schedules.Get(id) })
 	if err != nil || !caller.Sees(schedule.Record.Tenant) {
 		return api.Schedule{}, cmp.Or(err, ledger.ErrNoSchedule)
 	}
@@ -134,7 +134,9 @@ func (s *Service) getSchedule(ctx context.Context, caller httpapi.Caller, in *ht
 }
 
 func (s *Service) listSchedules(ctx context.Context, caller httpapi.Caller, query *api.ScheduleQuery) (*httpapi.Reply[api.SchedulePage], error) {
-	schedules, err := s.cfg.Ledger.Schedules(ctx, ledger.Query{Tenant: caller.ListsFor(query.Tenant), Before: query.Cursor, Limit: query.Limit})
+	schedules, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) ([]ledger.Schedule, error) {
+		return state.Schedules.List(ledger.Query{Tenant: caller.ListsFor(query.Tenant), Before: query.Cursor, Limit: query.Limit}), nil
+	})
 	page, size := api.SchedulePage{Schedules: []api.Schedule{}}, 0
 	for i, schedule := range schedules {
 		if i == query.Limit || size > httpapi.MaxPageBytes {
@@ -154,5 +156,8 @@ func (s *Service) deleteSchedule(ctx context.Context, caller httpapi.Caller, in 
 	if _, err := s.Schedule(ctx, caller, in.ID); err != nil {
 		return nil, err
 	}
-	return nil, s.cfg.Ledger.DeleteSchedule(ctx, in.ID)
+	return nil, s.cfg.Ledger.Update(ctx, func(state *rules.State, t *rules.Tx) error {
+		state.Schedules.Delete(t, in.ID)
+		return nil
+	})
 }

@@ -114,7 +114,7 @@ func (s *Service) storeSeedsOf(ctx context.Context, tenant, user string, text io
 		Tenant: tenant, CreatedBy: user, Expires: time.Now().Add(life).UnixNano(), Seeds: stored.Seeds, Bytes: stored.Bytes, First: stored.First, Distinct: stored.Distinct,
 	}
 	if err = blameText(stored.Seeds, err); err == nil {
-		err = s.cfg.Ledger.CompleteSeedList(ctx, id, record)
+		err = s.cfg.Ledger.Update(ctx, func(state *rules.State, t *rules.Tx) error { return state.SeedLists.Complete(t, id, record) })
 	}
 	if err != nil {
 		s.closeSeedList(ctx, id)
@@ -168,7 +168,10 @@ func (s *Service) previewSeedList(_ context.Context, _ httpapi.Caller, in *SeedU
 func (s *Service) closeSeedList(ctx context.Context, id string) {
 	ctx, cancel := context.WithTimeout(ledger.WithoutCall(context.WithoutCancel(ctx)), time.Second)
 	defer cancel()
-	_ = s.cfg.Ledger.CloseSeedList(ctx, id)
+	_ = s.cfg.Ledger.Update(ctx, func(state *rules.State, t *rules.Tx) error {
+		state.SeedLists.Close(t, id)
+		return nil
+	})
 }
 
 // linesOf returns the text of valid seeds. They are normalised first, as a URL may contain line breaks.
@@ -186,7 +189,9 @@ func describeSeedList(id string, record *wire.SeedListRecord) api.SeedList {
 }
 
 func (s *Service) listSeedLists(ctx context.Context, caller httpapi.Caller, _ *struct{}) (*httpapi.Reply[api.SeedLists], error) {
-	records, err := s.cfg.Ledger.SeedLists(ctx, caller.Tenant)
+	records, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) (map[string]*wire.SeedListRecord, error) {
+		return state.SeedLists.List(caller.Tenant), nil
+	})
 	lists := []api.SeedList{}
 	for _, id := range slices.Sorted(maps.Keys(records)) {
 		lists = append(lists, describeSeedList(id, records[id]))
@@ -200,7 +205,9 @@ func (s *Service) deleteSeedList(ctx context.Context, caller httpapi.Caller, in 
 
 // DeleteSeedList keeps further crawls from naming one of the caller's lists.
 func (s *Service) DeleteSeedList(ctx context.Context, caller httpapi.Caller, id string) error {
-	records, err := s.cfg.Ledger.SeedLists(ctx, caller.Tenant)
+	records, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) (map[string]*wire.SeedListRecord, error) {
+		return state.SeedLists.List(caller.Tenant), nil
+	})
 	if err != nil {
 		return err
 	}
@@ -212,7 +219,10 @@ func (s *Service) DeleteSeedList(ctx context.Context, caller httpapi.Caller, id 
 			return err
 		}
 	}
-	return s.cfg.Ledger.CloseSeedList(ctx, id)
+	return s.cfg.Ledger.Update(ctx, func(state *rules.State, t *rules.Tx) error {
+		state.SeedLists.Close(t, id)
+		return nil
+	})
 }
 
 type addSeedsInput struct {

@@ -11,6 +11,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
@@ -36,14 +37,16 @@ type verifyReply struct {
 func (s *Service) verifyCrawl(ctx context.Context, caller httpapi.Caller, in *httpapi.CrawlPath) (*verifyReply, error) {
 	c, err := s.cfg.Owned.CrawlOrPruned(ctx, caller, in.ID)
 	if err == nil {
-		err = s.cfg.Ledger.AskToVerify(ctx, in.ID, c.Record.Tenant)
+		err = s.cfg.Ledger.Update(ctx, func(state *rules.State, t *rules.Tx) error {
+			return state.Checks.AskToVerify(t, in.ID, c.Record.Tenant)
+		})
 	}
 	if err != nil {
 		return nil, err
 	}
 	patience, cancel := context.WithTimeout(ctx, verifyPatience)
 	defer cancel()
-	for s.cfg.Ledger.Fixity(in.ID).Verifying && wait.Sleep(patience, verifyPoll) {
+	for ledger.Ask(s.cfg.Ledger, (*rules.Checks).Fixity, in.ID).Verifying && wait.Sleep(patience, verifyPoll) {
 	}
 	answer := &verifyReply{Status: http.StatusOK}
 	c, err = s.cfg.Owned.CrawlOrPruned(ctx, caller, in.ID)
@@ -55,7 +58,7 @@ func (s *Service) verifyCrawl(ctx context.Context, caller httpapi.Caller, in *ht
 }
 
 func (s *Service) fixityOf(c ledger.Crawl) api.Fixity {
-	f := s.cfg.Ledger.Fixity(c.ID)
+	f := ledger.Ask(s.cfg.Ledger, (*rules.Checks).Fixity, c.ID)
 	shown := api.Fixity{Verifying: f.Verifying}
 	if f.CheckedSince != 0 {
 		shown.CheckedAt = httpapi.OptionalTime(max(f.CheckedSince, c.Record.Created))

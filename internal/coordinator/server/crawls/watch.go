@@ -13,6 +13,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
@@ -52,7 +53,7 @@ func (s *Service) previewExclusion(ctx context.Context, caller httpapi.Caller, i
 	if err != nil {
 		return nil, err
 	}
-	leases, _ := s.cfg.Ledger.Leases()
+	leases, _ := ledger.View2(s.cfg.Ledger, (*rules.Workers).Leases)
 	leases = slices.DeleteFunc(leases, func(l *wire.LeaseRecord) bool { return l.Barred || l.Lease.Cell != nil }) // A cell's death must be its own crawl's doing.
 	if len(leases) == 0 {
 		return nil, fmt.Errorf("%w: no worker is live", httpapi.ErrUnavailable)

@@ -19,6 +19,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -55,7 +56,7 @@ func (l Links) keysFor(token *wire.TokenRecord, path string) []string {
 func (l Links) validToken(ctx context.Context, tenant, id string) (*wire.TokenRecord, error) {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
-	return l.Ledger.Token(ctx, tenant, id)
+	return ledger.Read(ctx, l.Ledger, func(s *rules.State) (*wire.TokenRecord, error) { return s.Accounts.Token(tenant, id, time.Now()) })
 }
 
 // signature is TENANT.EXPIRY.MAC, followed by the id of a named token.

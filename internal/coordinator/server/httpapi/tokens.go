@@ -13,6 +13,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
 
 // Tokens is the Authenticator for the cluster's own tokens, and for the links that their holders make.
@@ -86,7 +87,7 @@ func (t Tokens) operatorAs(ctx context.Context, header string) (Caller, error) {
 	}
 	if name != "" && name != api.OperatorTenant {
 		caller.Tenant, caller.Operator = name, false
-		_, err = t.Ledger.Tenant(ctx, name)
+		_, err = ledger.Read(ctx, t.Ledger, func(s *rules.State) (ledger.Tenant, error) { return s.Accounts.Tenant(name) })
 	}
 	return caller, err
 }

@@ -1,13 +1,16 @@
 package owned
 
 import (
+	"time"
+
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
+	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
 
 // Hold finds one of the caller's deleted crawls whose files stay.
 func (f Finder) Hold(caller httpapi.Caller, id string) (rules.Hold, bool) {
-	hold, held := f.Ledger.Hold(id)
+	hold, held := ledger.View2(f.Ledger, func(s *rules.State) (rules.Hold, bool) { return s.Catalog.Hold(id, time.Now()) })
 	return hold, held && caller.Sees(hold.Tenant)
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
 
 // A Finder looks things up for a caller. A tenant owns what it has made, and the operator counts as the owner of everything.
@@ -61,5 +62,7 @@ func (f Finder) Import(ctx context.Context, caller httpapi.Caller, id string) (l
 
 // Collection returns one of the caller's collections.
 func (f Finder) Collection(ctx context.Context, caller httpapi.Caller, path httpapi.CollectionPath) (ledger.Collection, error) {
-	return f.Ledger.Collection(ctx, path.Owner(caller), path.Name)
+	return ledger.Read(ctx, f.Ledger, func(s *rules.State) (ledger.Collection, error) {
+		return s.Collections.Get(path.Owner(caller), path.Name)
+	})
 }

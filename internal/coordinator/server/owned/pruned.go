@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
 
 // CrawlOrPruned is Crawl for those calls.
@@ -28,7 +29,7 @@ func (f Finder) CrawlWithFiles(ctx context.Context, caller httpapi.Caller, id st
 // CrawlOrInCare also finds a pruned run that a list of damage, or the answer to a check, has sent a client to.
 func (f Finder) CrawlOrInCare(ctx context.Context, caller httpapi.Caller, id string) (ledger.Crawl, error) {
 	c, err := f.CrawlOrPruned(ctx, caller, id)
-	if isPruned := c.Kept != nil || f.Ledger.IsGone(id); isPruned && !f.Ledger.IsInCare(ledger.Crawl{ID: id, Kept: c.Kept}) {
+	if isPruned := c.Kept != nil || f.Ledger.IsGone(id); isPruned && !ledger.Ask(f.Ledger, (*rules.Catalog).IsInCare, ledger.Crawl{ID: id, Kept: c.Kept}) {
 		return ledger.Crawl{}, ledger.ErrNoCrawl
 	}
 	return c, err

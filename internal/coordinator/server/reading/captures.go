@@ -63,7 +63,7 @@ func (s *Service) lookUpInCollection(ctx context.Context, caller httpapi.Caller,
 		ctx, cancel := context.WithTimeout(ctx, httpapi.CallTimeout)
 		defer cancel()
 		lines, rest, err := captures.Lookup(ctx, query, nil, func(c *collection.Capture) string {
-			isPruned := c.Deleted && !s.cfg.Ledger.IsExternalSourceOf(home, c.Crawl)
+			isPruned := c.Deleted && !ledger.View(s.cfg.Ledger, func(state *rules.State) bool { return state.Collections.IsExternalSourceOf(home, c.Crawl) })
 			return export.CDXJLine(c.Key, &c.Entry, s.filename(c.Crawl, &c.Entry, isPruned))
 		})
 		s.cfg.Limiters.Charge(caller.Tenant, httpapi.Reads, httpapi.CallsPerLookup+len(lines)/httpapi.BytesPerCall)

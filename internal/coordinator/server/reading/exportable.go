@@ -20,6 +20,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl/leftout"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
 
 // exportable returns the own records of one of the caller's crawls.
@@ -65,7 +66,9 @@ func (s *Service) exportableWith(ctx context.Context, caller httpapi.Caller, id 
 // collectionOf opens the collection of an import, if it has one.
 func (s *Service) collectionOf(c ledger.Crawl) func(context.Context) (*collection.Reader, error) {
 	return func(ctx context.Context) (*collection.Reader, error) {
-		found, err := s.cfg.Ledger.Collection(ctx, c.Record.Tenant, c.Spec.Collection)
+		found, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) (ledger.Collection, error) {
+			return state.Collections.Get(c.Record.Tenant, c.Spec.Collection)
+		})
 		if errors.Is(err, ledger.ErrNoCollection) || err == nil && found.Record.Id != c.Record.Collection {
 			return nil, nil
 		} else if err != nil {
@@ -144,7 +147,7 @@ func (s *Service) ManifestForWorker(ctx context.Context, id string) (archive.Man
 		err = owned.ErrGrowing
 	}
 	m := s.readable(c)
-	m.SignedIn = m.SignedIn || c.Kept.GetSecret() || s.cfg.Ledger.WasSignedIn(id)
+	m.SignedIn = m.SignedIn || c.Kept.GetSecret() || ledger.Ask(s.cfg.Ledger, (*rules.Catalog).WasSignedIn, id)
 	m.Reach = archive.ReachOf(&c.Spec)
 	return m, err
 }

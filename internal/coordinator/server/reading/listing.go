@@ -14,6 +14,8 @@ import (
 
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -106,7 +108,7 @@ func (s *Service) checkMended(ctx context.Context, caller httpapi.Caller, in web
 	if err == nil {
 		_, err = s.addChecksums(ctx, caller, &found)
 	}
-	if pack.IsDamage(err) || len(found.Damaged) > 0 || found.Count > 0 && len(s.cfg.Ledger.Damage(id)) > 0 {
+	if pack.IsDamage(err) || len(found.Damaged) > 0 || found.Count > 0 && len(ledger.Ask(s.cfg.Ledger, (*rules.Checks).Damage, id)) > 0 {
 		return errLacksFiles(id, true)
 	}
 	return err

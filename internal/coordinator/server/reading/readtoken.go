@@ -17,6 +17,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/export"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
+	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
@@ -52,7 +53,7 @@ func rangeOf(e *index.Entry) string { return fmt.Sprintf("bytes=%d-%d", e.Offset
 
 // filename names the records in all other lookups. Of a crawl that has been deleted, a name likewise opens only its own record.
 func (s *Service) filename(id string, e *index.Entry, deleted bool) string {
-	if deleted || s.cfg.Ledger.IsKept(id) {
+	if deleted || ledger.Ask(s.cfg.Ledger, (*rules.Catalog).IsKept, id) {
 		return s.recordName("", id, rangeOf(e))
 	}
 	return export.WARCName(id, e)

@@ -256,7 +256,7 @@ func (s *Service) addChecksums(ctx context.Context, caller httpapi.Caller, page 
 	_ = reads.Wait() // see errs
 	unreadable = map[string]bool{}
 	for i, f := range page.Files {
-		isKept := s.cfg.Ledger.IsKept(f.Crawl) && !s.cfg.Ledger.HidesFiles(caller.ListsFor(""), f.Crawl)
+		isKept := ledger.Ask(s.cfg.Ledger, (*rules.Catalog).IsKept, f.Crawl) && !ledger.View(s.cfg.Ledger, func(state *rules.State) bool { return state.Catalog.HidesFiles(caller.ListsFor(""), f.Crawl) })
 		if errs[i] == nil {
 			continue
 		} else if isKept && (errors.Is(errs[i], archive.ErrThinned) || errors.Is(errs[i], ledger.ErrNotFound)) {
