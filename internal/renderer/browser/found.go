@@ -29,9 +29,6 @@ func (r *requests) search(ctx context.Context, documents []*document, selectors 
 	var sought links.NameSet
 	sought.Add([]byte(selectors))
 	r.found.Sought = sought.Names
-	if r.found.CalledFiles == nil {
-		r.found.CalledFiles = map[string]bool{}
-	}
 	var finder links.Finder
 	var sketcher novelty.Sketcher
 	document, _ := crawl.SplitRoute(r.page.URL)
@@ -60,6 +57,9 @@ func (r *requests) search(ctx context.Context, documents []*document, selectors 
 			if !doc.foreign {
 				sketcher.Link(url, hop)
 				if hop == crawl.HopLink && len(r.linked) < MaxLinks && string(weburl.HostBytes(url)) != weburl.Host(base) && finder.CallsItFile(url) {
+					if r.found.CalledFiles == nil {
+						r.found.CalledFiles = map[string]bool{}
+					}
 					r.found.CalledFiles[r.page.Session.Hide(string(url))] = true
 				}
 			}
