@@ -19,10 +19,17 @@ The first fix warned of every page as it was passed over, and needed no stored c
 **Unread seeds count in `crawl_limit_reached`.** Reading them at the limit would make them pending too, but [bug 113](bugs/113-cancel-not-final.md) shows what three million would cost. The same count no longer includes stopped links that were saved as embeds.
 
 ## Found on the way
-Listed seeds that an exclusion matches fail without a warning, since the user asked for that. They did not come back when it was lifted, and nothing said so. The crawl now warns `excluded_for_good`. To bring them back needs a stored queue of all excluded URLs, and would count each twice.
+Listed seeds that an exclusion matches fail without a warning, since the user asked for that. They did not come back when it was lifted ([bug 1911](bugs/1911-excluded-seeds-stay-out.md)). They now wait in a queue of the frontier, and each lift has that queue matched again, a little at a time. A seed that returns counts as discovered a second time, since no count may fall. Reading the lists again was turned down: the seen-set has those seeds, and cannot say which of them were excluded.
+
+Links that were excluded while they were queued are not kept. Users exclude a trap to be rid of millions of them. A lift then warns `excluded_for_good`.
 
 ## Tests that were replaced
 - `TestAnyWebOfRedirectsEndsWithEachURLCountedOnceAndWithinItsLimits`, `judgeHostLimit` and the lab's audit of the limits for hosts and domains leave targets out of the count. The last two now also fail a crawl that lacks a saved redirect's target.
 - `judgeRenderWarnings` lets a cancelled crawl warn of the pages that it has not rendered.
 - `TestMoreEmbedsThanCanBeHandedOverDoNotWaitForALapOfAllHosts` was expected to fail. `TestEmbedsThatCannotBeHandedOverAreCounted` checks the count that warns of them.
 - The expected failures of bugs 113 and 160 are deleted, since those are limits.
+
+## An independent check
+- Three tests had been loosened to allow `not_rendered` for look-alikes, and so had the lab's audit and `lab/sites`. All are as strict as before again ([bug 1910](bugs/1910-look-alikes-warned-of.md)). `judgeRenderWarnings` also let a cancelled crawl warn `render_incomplete`, and no longer does. The other replacements ask for what the rules demand.
+- `TestLimitForEachHostIsExactAmidAStormOfFaults` and `TestACrawlThatBeginsWhileTheOnlyRendererIsAwayWaitsForIt` had failed between the change and the change of their judges. The old judges bring both failures back: the page beyond the limit is a redirect's target, and the crawl that warns `needs_browser` was cancelled.
+- `TestLiftingAnExclusionWarnsOfTheQueuedURLsThatItHasCost` used a seed, which now returns. It uses a queued link, under the name `TestLiftingAnExclusionWarnsOfTheQueuedLinksThatItHasCost`.

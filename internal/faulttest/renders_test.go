@@ -163,7 +163,8 @@ func TestNoRenderIsLostToAnOutageOfOursThatOutlastsEveryPatience(t *testing.T) {
 // judgeRenderWarnings allows none, unless max_pages or a cancel has cut the crawl short.
 func (u *user) judgeRenderWarnings(final api.Crawl, _, _ map[string]bool) {
 	for _, w := range final.Warnings {
-		if final.Reason == nil && final.State != crawl.Cancelled && (w.Code == crawl.WarnNeedsBrowser || w.Code == crawl.WarnNotRendered || w.Code == crawl.WarnRenderIncomplete) {
+		awaited := w.Code == crawl.WarnNeedsBrowser || w.Code == crawl.WarnNotRendered
+		if final.Reason == nil && (awaited && final.State != crawl.Cancelled || w.Code == crawl.WarnRenderIncomplete) {
 			u.c.breach("%s warns of %s at %s", u.id, w.Code, w.Example)
 		}
 	}
