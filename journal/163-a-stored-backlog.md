@@ -54,7 +54,9 @@ Each of these was right at 76ead242, where every run searched its earlier runs a
 | raises `max_depth` after a cut run | 4 of 60 | 1891 |
 | adds a seed in front of one whose site sets a cookie | 13 of 20 got 403 | [1892](bugs/1892-backlog-under-another-seed.md) |
 
-An entry's leaving the list is a claim that the collection has the page. We could keep saved entries with their crawl's id and revive them at a deletion, but the list would then grow with the archive. So a deletion or a move *doubts* the list instead. That changes its mark, which brings in the search that a lost list already had. Only a crawl that has saved a listed URL causes this when it leaves, so tidying up other crawls costs nothing.
+An entry's leaving the list is a claim that the collection has the page. We could keep saved entries with their crawl's id and revive them at a deletion, but the list would then grow with the archive. So a deletion or a move *doubts* the list instead. That changes its mark, which brings in the search that a lost list already had. A run after a deletion took 3.1 s instead of 0.3 s, with 100 cut runs before it. Pruning doubts nothing.
+
+At first, only a crawl that had saved a listed URL caused doubt when it left. Five of 199 random histories with deletions and moves then lacked a page, and 76ead242 got three of those right. A run had skipped the page for the sake of a crawl that left later, so the page had never been listed. Now every crawl but an import causes doubt.
 
 A crawl that overflows the list could have been searched in the same way. A watch with a sitemap of 300,000 URLs overflows in every run, though, and would search 128 runs each time. A full list drops the links of sitemaps first instead.
 

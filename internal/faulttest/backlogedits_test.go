@@ -183,3 +183,19 @@ func TestALostBacklogIsFoundAgainInPrunedRuns(t *testing.T) {
 		n.wantAskedForStories(o, 50, 200)
 	})
 }
+
+func TestAPageThatACutRunHasSkippedIsFetchedOnceItsOnlyCaptureIsDeleted(t *testing.T) {
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		o := n.openWithSection(0)
+		n.links(o, "/", "/story/1")
+		first := n.crawl(o, onlyNew)
+		n.links(o, "/", stories(1, 20)...)
+		n.crawl(o, cutShort)
+		n.links(o, "/")
+		time.Sleep(time.Minute)
+		n.delete(first)
+		time.Sleep(time.Minute)
+		n.crawl(o, onlyNew)
+		n.wantAskedFor(o, "/story/1", true)
+	})
+}

@@ -195,24 +195,23 @@ func (x *Ref) GetCrc() uint32 {
 
 // Head is a partition's record in the ledger. Its size is bounded.
 type Head struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Partition        string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"` // never reused
-	Holder           string                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`       // a lease's id; empty when nobody holds the partition
-	Token            int64                  `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`        // larger for each new holder
-	Position         *Position              `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
-	SealedBytes      int64                  `protobuf:"varint,5,opt,name=sealed_bytes,json=sealedBytes,proto3" json:"sealed_bytes,omitempty"` // how much of the archive lies in sealed files, or in gaps between them
-	SealedSpans      int64                  `protobuf:"varint,10,opt,name=sealed_spans,json=sealedSpans,proto3" json:"sealed_spans,omitempty"`
-	SettledSequence  int64                  `protobuf:"varint,11,opt,name=settled_sequence,json=settledSequence,proto3" json:"settled_sequence,omitempty"`       // the position whose log was last moved out of shared packs
-	Losses           *Losses                `protobuf:"bytes,20,opt,name=losses,proto3" json:"losses,omitempty"`                                                 // absent unless it has lately lost a holder
-	Gaps             []*Gap                 `protobuf:"bytes,21,rep,name=gaps,proto3" json:"gaps,omitempty"`                                                     // below sealed_bytes, in order
-	Standby          string                 `protobuf:"bytes,22,opt,name=standby,proto3" json:"standby,omitempty"`                                               // the id of a lease to which the holder copies the log, if any
-	Copies           []string               `protobuf:"bytes,23,rep,name=copies,proto3" json:"copies,omitempty"`                                                 // the addresses of the holder and the standby at its last commit, if it had one
-	Slow             bool                   `protobuf:"varint,25,opt,name=slow,proto3" json:"slow,omitempty"`                                                    // its requests can outlast a short lease, if their worker freezes
-	HeldSince        int64                  `protobuf:"varint,27,opt,name=held_since,json=heldSince,proto3" json:"held_since,omitempty"`                         // in Unix seconds: no later than when its holder began from the head
-	Counters         int32                  `protobuf:"varint,42,opt,name=counters,proto3" json:"counters,omitempty"`                                            // how many more holders a cancelled crawl may get, to count its links
-	Unconcluded      *Conclusion            `protobuf:"bytes,41,opt,name=unconcluded,proto3" json:"unconcluded,omitempty"`                                       // what the crawl's finish has replaced in the position, for a change that takes it back
-	BacklogMark      string                 `protobuf:"bytes,110,opt,name=backlog_mark,json=backlogMark,proto3" json:"backlog_mark,omitempty"`                   // names the backlog that has what the ended crawl left unsaved: see rules/watchbacklog.go
-	SavedFromBacklog bool                   `protobuf:"varint,111,opt,name=saved_from_backlog,json=savedFromBacklog,proto3" json:"saved_from_backlog,omitempty"` // it has saved a URL that this backlog listed
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Partition       string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"` // never reused
+	Holder          string                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`       // a lease's id; empty when nobody holds the partition
+	Token           int64                  `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`        // larger for each new holder
+	Position        *Position              `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
+	SealedBytes     int64                  `protobuf:"varint,5,opt,name=sealed_bytes,json=sealedBytes,proto3" json:"sealed_bytes,omitempty"` // how much of the archive lies in sealed files, or in gaps between them
+	SealedSpans     int64                  `protobuf:"varint,10,opt,name=sealed_spans,json=sealedSpans,proto3" json:"sealed_spans,omitempty"`
+	SettledSequence int64                  `protobuf:"varint,11,opt,name=settled_sequence,json=settledSequence,proto3" json:"settled_sequence,omitempty"` // the position whose log was last moved out of shared packs
+	Losses          *Losses                `protobuf:"bytes,20,opt,name=losses,proto3" json:"losses,omitempty"`                                           // absent unless it has lately lost a holder
+	Gaps            []*Gap                 `protobuf:"bytes,21,rep,name=gaps,proto3" json:"gaps,omitempty"`                                               // below sealed_bytes, in order
+	Standby         string                 `protobuf:"bytes,22,opt,name=standby,proto3" json:"standby,omitempty"`                                         // the id of a lease to which the holder copies the log, if any
+	Copies          []string               `protobuf:"bytes,23,rep,name=copies,proto3" json:"copies,omitempty"`                                           // the addresses of the holder and the standby at its last commit, if it had one
+	Slow            bool                   `protobuf:"varint,25,opt,name=slow,proto3" json:"slow,omitempty"`                                              // its requests can outlast a short lease, if their worker freezes
+	HeldSince       int64                  `protobuf:"varint,27,opt,name=held_since,json=heldSince,proto3" json:"held_since,omitempty"`                   // in Unix seconds: no later than when its holder began from the head
+	Counters        int32                  `protobuf:"varint,42,opt,name=counters,proto3" json:"counters,omitempty"`                                      // how many more holders a cancelled crawl may get, to count its links
+	Unconcluded     *Conclusion            `protobuf:"bytes,41,opt,name=unconcluded,proto3" json:"unconcluded,omitempty"`                                 // what the crawl's finish has replaced in the position, for a change that takes it back
+	BacklogMark     string                 `protobuf:"bytes,110,opt,name=backlog_mark,json=backlogMark,proto3" json:"backlog_mark,omitempty"`             // names the backlog that has what the ended crawl left unsaved: see rules/watchbacklog.go
 	// Only format 6 wrote this. Each bootstrap drops it.
 	Witnessed     *Head `protobuf:"bytes,40,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -359,13 +358,6 @@ func (x *Head) GetBacklogMark() string {
 		return x.BacklogMark
 	}
 	return ""
-}
-
-func (x *Head) GetSavedFromBacklog() bool {
-	if x != nil {
-		return x.SavedFromBacklog
-	}
-	return false
 }
 
 func (x *Head) GetWitnessed() *Head {
@@ -4217,7 +4209,7 @@ const file_head_proto_rawDesc = "" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\x03R\x06length\x12\x10\n" +
-	"\x03crc\x18\x04 \x01(\aR\x03crc\"\xfd\x04\n" +
+	"\x03crc\x18\x04 \x01(\aR\x03crc\"\xcf\x04\n" +
 	"\x04Head\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x14\n" +
@@ -4236,8 +4228,7 @@ const file_head_proto_rawDesc = "" +
 	"held_since\x18\x1b \x01(\x03R\theldSince\x12\x1a\n" +
 	"\bcounters\x18* \x01(\x05R\bcounters\x127\n" +
 	"\vunconcluded\x18) \x01(\v2\x15.fairshare.ConclusionR\vunconcluded\x12!\n" +
-	"\fbacklog_mark\x18n \x01(\tR\vbacklogMark\x12,\n" +
-	"\x12saved_from_backlog\x18o \x01(\bR\x10savedFromBacklog\x12-\n" +
+	"\fbacklog_mark\x18n \x01(\tR\vbacklogMark\x12-\n" +
 	"\twitnessed\x18( \x01(\v2\x0f.fairshare.HeadR\twitnessed\"\xae\x01\n" +
 	"\n" +
 	"Conclusion\x126\n" +

@@ -8,6 +8,6 @@ Status: mended
 
 **Cause.** A URL left the list when a run had saved it, and nothing brought it back. A run that was moved while it ran got its new collection's mark, so the next run took all earlier runs for searched.
 
-**Fix.** The backlog is doubted when a crawl moves in, or when one that has saved a listed URL leaves. Each watch's next run then searches its earlier runs once, including those that `keep_days` has deleted. A crawl that has left before the leader merges it takes nothing off the list. See [163](../163-a-stored-backlog.md).
+**Fix.** The backlog is doubted when a user deletes a crawl, or moves one in or out. Each watch's next run then searches its earlier runs once, including those that `keep_days` has deleted. A crawl that has left before the leader merges it takes nothing off the list. See [163](../163-a-stored-backlog.md).
 
 **Test.** `TestWhatARunHasSavedOfABacklogIsFetchedAgainOnceTheRunHasLeft`, `TestAWatchKeepsItsBacklogWhenAllItsRunsAreMoved` and `TestALostBacklogIsFoundAgainInPrunedRuns` in `internal/faulttest`.

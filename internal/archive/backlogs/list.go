@@ -9,7 +9,7 @@
 //     list and marks the crawl's head. Until then the ledger keeps the log, even if the crawl is deleted.
 //   - A run with only_new reads the list in rounds (pick.go). Reading takes nothing out of it, so a run that dies loses nothing.
 //   - A crawl whose head lacks the list's mark is unlisted. An earlier format wrote it, or the list has been lost or doubted since:
-//     a crawl has moved in, or one that saved listed URLs has left. The next run with its seed searches its pages instead, once.
+//     a user has moved a crawl in or out, or deleted one. The next run with its seed searches its pages instead, once.
 //     See worker/pipeline/unlisted.go.
 package backlogs
 

@@ -48,7 +48,6 @@ type Remains struct {
 type Merged struct {
 	Entries  []*Entry
 	Overflow Overflow
-	HasSaved bool // the crawl has saved a URL that was listed
 }
 
 // An Overflow is the URLs that a backlog had no room for.
@@ -123,7 +122,6 @@ func Merge(ctx context.Context, entries []*Entry, r *Remains) (Merged, error) {
 	next := make([]*Entry, 0, len(entries)+len(end))
 	for i, e := range entries {
 		key, o := keys[i], m.outcomes[keys[i]&^1]
-		merged.HasSaved = merged.HasSaved || o != nil && !o.failed
 		switch {
 		case moved[key]:
 		case settled[key], o != nil && m.hasSaved(e):

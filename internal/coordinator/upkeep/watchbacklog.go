@@ -113,7 +113,7 @@ func (k *backlogKeeper) takeTurn(ctx context.Context, lane backlogLane, all []ru
 // update adds at least the first crawl that a backlog lacks, and more until some time. It has failed so often before.
 func (k *backlogKeeper) update(ctx context.Context, due rules.DueBacklog, end time.Time, failures int) error {
 	due.Crawls = due.Crawls[:min(len(due.Crawls), rules.HeadsPerTxn)]
-	change := &rules.BacklogChange{DueBacklog: due, After: due.Backlog, Overflows: map[string]*wire.Warning{}, HaveSaved: map[string]bool{}}
+	change := &rules.BacklogChange{DueBacklog: due, After: due.Backlog, Overflows: map[string]*wire.Warning{}}
 	name, done := k.indexer.tables.begin(due.Collection.Id)
 	defer done()
 	if err := k.merge(ctx, change, rules.BacklogObject(name), end, failures >= damageTries); err != nil {
@@ -123,7 +123,7 @@ func (k *backlogKeeper) update(ctx context.Context, due rules.DueBacklog, end ti
 			return err
 		}
 		k.cfg.Log.Warn("a collection's backlog goes without what some crawls have left unsaved, and the next runs will search their pages", "first", due.Crawls[0].ID, "error", err)
-		change.After, change.Overflows, change.HaveSaved, change.Unlisted = due.Backlog, nil, nil, true
+		change.After, change.Overflows, change.Unlisted = due.Backlog, nil, true
 	}
 	// It goes on until it knows the outcome, since a list that may yet land must not be deleted.
 	isKnown := func(err error) bool { return !errors.Is(err, ledger.ErrUnavailable) }
@@ -160,7 +160,7 @@ func (k *backlogKeeper) merge(ctx context.Context, change *rules.BacklogChange, 
 		} else if err != nil { // Its failures count once it is the first.
 			break
 		}
-		entries, change.Crawls, change.HaveSaved[c.ID] = merged.Entries, all[:i+1], merged.HasSaved
+		entries, change.Crawls = merged.Entries, all[:i+1]
 		if overflow := merged.Overflow; overflow.Count > 0 {
 			change.Overflows[c.ID] = &wire.Warning{Code: string(crawl.WarnBacklogFull), Count: overflow.Count, Example: overflow.Example[:min(len(overflow.Example), 200)]}
 		}

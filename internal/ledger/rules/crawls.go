@@ -217,7 +217,7 @@ func (s *Crawls) Edit(t *Tx, id, key string, edit func(*crawl.Spec) error) error
 		return err
 	}
 	s.collections.noteMoving(t, c, record)
-	s.collections.moveBetweenBacklogs(t, Crawl{ID: id, Record: c.record, Spec: c.spec, Head: c.head}, nil, record.Collection)
+	s.collections.moveBetweenBacklogs(t, Crawl{ID: id, Record: c.record, Spec: c.spec, Head: c.head}, record.Collection)
 	s.putCrawl(t, id, record, c.head)
 	return nil
 }

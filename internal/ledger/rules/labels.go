@@ -104,7 +104,7 @@ func (s *Collections) Relabel(t *Tx, ended Crawl, retries []Crawl, key string, e
 		return err
 	}
 	if collection != c.Record.Collection {
-		s.moveBetweenBacklogs(t, c, retries, collection)
+		s.moveBetweenBacklogs(t, c, collection)
 		if err := s.moveRetries(t, c, retries, collection); err != nil {
 			return err
 		}

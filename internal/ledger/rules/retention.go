@@ -219,7 +219,7 @@ func (s *Catalog) deleteCrawl(t *Tx, doomed Crawl, asked int64, pruned bool) err
 
 // leaveCollection puts in doubt a deleted crawl's sources, and the references to it if it may be needed.
 func (s *Catalog) leaveCollection(t *Tx, c Crawl, kept *wire.KeptCrawl, needed bool) {
-	if mayHaveSavedFromBacklog(c) {
+	if !c.Spec.IsImport() { // URLs have left the backlog, or never entered it, because this crawl had them.
 		s.collections.doubtBacklog(t, kept.Collection, kept.Secret)
 	}
 	if s.collections.doubtExternalSourcesOf(t, c); needed {

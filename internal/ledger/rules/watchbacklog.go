@@ -144,7 +144,6 @@ type BacklogChange struct {
 	After     *wire.Backlog
 	Unlisted  bool                     // it does not have them after all
 	Overflows map[string]*wire.Warning // by crawl
-	HaveSaved map[string]bool          // the crawls that have saved a listed URL
 }
 
 // ChangeBacklog does nothing if the backlog is no longer the one from before, as when an earlier try has landed.
@@ -163,7 +162,6 @@ func (s *Collections) ChangeBacklog(t *Tx, c BacklogChange) {
 			continue
 		}
 		head := copyHead(now.head)
-		head.SavedFromBacklog = c.HaveSaved[ended.ID]
 		// A run that began before the list was doubted has trusted it, and has not searched the runs before it.
 		if head.BacklogMark = markOf(c.Collection, c.After); c.Unlisted || now.record.Created < c.After.GetDoubtedAt() {
 			head.BacklogMark = noBacklog
@@ -187,19 +185,11 @@ func (s *Collections) doubtBacklog(t *Tx, collection string, signedIn bool) {
 	s.putCollection(t, record)
 }
 
-// mayHaveSavedFromBacklog reports whether URLs may have left a backlog for a crawl's sake. The collection lacks them again if that crawl leaves.
-func mayHaveSavedFromBacklog(c Crawl) bool {
-	return !c.Spec.IsImport() && (c.Head.GetSavedFromBacklog() || c.Head.GetBacklogMark() == "")
-}
-
-// moveBetweenBacklogs is for a crawl that moves to another collection with its retries. The backlog
-// there has nothing of what it has left unsaved, or of what it has left in the backlog of its old collection.
-func (s *Collections) moveBetweenBacklogs(t *Tx, c Crawl, retries []Crawl, to string) {
-	if c.Spec.IsImport() || to == c.Record.Collection {
-		return
-	}
-	if mayHaveSavedFromBacklog(c) || len(retries)+len(s.catalog.Retries(c.ID)) > 0 {
+// moveBetweenBacklogs is for a crawl whose collection may change. The old collection then lacks the crawl's pages, and
+// the new collection's backlog lacks what the crawl has left unsaved. No watch relies on an import.
+func (s *Collections) moveBetweenBacklogs(t *Tx, c Crawl, to string) {
+	if !c.Spec.IsImport() && to != c.Record.Collection {
 		s.doubtBacklog(t, c.Record.Collection, c.IsSignedIn())
+		s.doubtBacklog(t, to, c.IsSignedIn())
 	}
-	s.doubtBacklog(t, to, c.IsSignedIn())
 }
