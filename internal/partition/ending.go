@@ -47,7 +47,7 @@ func (p *Partition) ending() (wire.Ending, string) {
 // hasNothingToFetch also holds if a limit has left only checks that were kept for last.
 func (p *Partition) hasNothingToFetch(stats frontier.Stats) bool {
 	last := len(p.redirects.last)
-	return stats.Exhausted || p.limits.reached != "" && last == p.redirects.items() && p.onlyRedirectsAreLeft()
+	return stats.Exhausted || p.limits.reached != "" && !stats.Reviewing && last == p.redirects.items() && p.onlyRedirectsAreLeft()
 }
 
 // checkEnding begins to stop the visits if the partition should leave its holder, or lets them

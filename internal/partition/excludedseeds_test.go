@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"testing/synctest"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -44,5 +45,26 @@ func TestSeedsReturnOnceWhenTheirExclusionIsLifted(t *testing.T) {
 			t.Errorf("it ended with %v", end)
 		}
 		b.wantWarningCounts(nil)
+	})
+}
+
+func TestALimitCountsAllTheSeedsThatALiftedExclusionBringsBack(t *testing.T) {
+	const seeds = 3 * maxFailedAtOnce
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, func(s *crawl.Spec) {
+			s.Scope.Exclude, s.Seeds = []string{"lifted"}, append(s.Seeds, numbered("http://h1.test/lifted/%d", seeds)...)
+		})
+		b.site = func(task *wire.Task) *wire.Result {
+			if task.Url == homePage {
+				return &wire.Result{Outcome: wire.Outcome_UNSENT}
+			}
+			return &wire.Result{Status: 200}
+		}
+		b.stepUntil(func() bool { return b.head.Position.GetFailed() == seeds })
+		b.change(func(s *crawl.Spec) { s.Limits.MaxSeconds, s.Scope.Exclude = new(int64(0)), nil })
+		b.stepUntil(b.hasEnded)
+		if got := b.head.Position.Skips[string(crawl.StopSeconds)]; got != 1+seeds {
+			t.Errorf("it counts %d of %d", got, 1+seeds)
+		}
 	})
 }
