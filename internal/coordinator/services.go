@@ -11,7 +11,6 @@ import (
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/ledger"
-	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
@@ -108,7 +107,7 @@ func (s ledgerService) Seal(ctx context.Context, request *wire.SealRequest) (*wi
 }
 
 func (s ledgerService) Settle(ctx context.Context, request *wire.SettleRequest) (*wire.SettleReply, error) {
-	return withStatus(&wire.SettleReply{}, s.ledger.Update(ctx, func(state *rules.State, t *rules.Tx) error {
+	return withStatus(&wire.SettleReply{}, s.ledger.Update(ctx, ledger.OwnWork, func(state *rules.State, t *rules.Tx) error {
 		state.Storage.Settle(t, request)
 		return nil
 	}))
@@ -159,7 +158,7 @@ func (s ledgerService) Locate(ctx context.Context, request *wire.ManifestRequest
 }
 
 func (s ledgerService) LocateCollection(ctx context.Context, request *wire.CollectionRequest) (manifest *wire.CollectionManifest, _ error) {
-	c, err := ledger.Read(ctx, s.ledger, func(state *rules.State) (ledger.Collection, error) {
+	c, err := ledger.Read(ctx, s.ledger, ledger.Latest, func(state *rules.State) (ledger.Collection, error) {
 		return state.Collections.Get(cmp.Or(request.Tenant, api.OperatorTenant), request.Name)
 	}) // To workers, its crawls have no tenant.
 	if err == nil && request.Crawl != "" && !ledger.View(s.ledger, func(state *rules.State) bool { return state.Collections.IsIn(request.Crawl, c.Record.Id) }) { // Its own may have been deleted, and the name used again.
@@ -171,7 +170,7 @@ func (s ledgerService) LocateCollection(ctx context.Context, request *wire.Colle
 	if err == nil && request.Backlog {
 		manifest, err = ledger.Ask2(s.ledger, (*rules.Collections).LocateBacklog, request.Crawl)
 	} else if err == nil {
-		manifest, err = s.ledger.LocateCollection(kv.Synced(ctx), c.Record, request.Damaged)
+		manifest, err = s.ledger.LocateCollection(ctx, ledger.Latest.Synced(), c.Record, request.Damaged)
 	}
 	if errors.Is(err, ledger.ErrNotFound) {
 		return nil, status.Error(codes.NotFound, err.Error())

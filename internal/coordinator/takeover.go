@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 )
@@ -46,7 +47,7 @@ func (c *Coordinator) keepLedgerBaton(ctx context.Context, isLeader func() bool)
 	return wait.Every(ctx, time.Second/4, func() error {
 		renewing, cancel := context.WithTimeout(ctx, time.Minute)
 		defer cancel()
-		if !isLeader() || c.ledger.CheckHealth(renewing) != nil {
+		if !isLeader() || c.ledger.CheckHealth(renewing, ledger.Latest) != nil {
 			return nil
 		}
 		if err := baton.Renew(renewing); err != nil && ctx.Err() == nil && reminder.Due() {

@@ -111,7 +111,7 @@ func BenchmarkFiveYears(b *testing.B) {
 	kv, objects, log := ledgertest.NewCluster(), storetest.New(), slog.New(slog.DiscardHandler)
 	l := ledger.New(ledger.Config{Log: log})
 	running.Go(func() { _ = l.Run(ctx, kv.Client(0)) })
-	must(0, l.Sync(ctx))
+	must(0, l.Sync(ctx, ledger.Latest))
 	editor := &catalog.Editor{
 		Catalog: catalog.Catalog{Ledger: l, Cache: catalog.Unheard(), Store: objects}, Term: must(l.Lead(ctx, "leader")),
 		Shape: catalog.DefaultShape(), CheckStore: func(context.Context) error { return nil },

@@ -22,7 +22,7 @@ func TestATenantPassesItsQuotaByThreeSecondsOfFetchingAtMost(t *testing.T) {
 		u, quota := r.users[0], int64(50_000+d.below(100_000))
 		operator := ledger.New(ledger.Config{Log: slog.New(slog.DiscardHandler)})
 		r.tasks.Go(func() { _ = operator.Run(r.ctx, r.kv.Client(0)) })
-		check(operator.Sync(r.ctx))
+		check(operator.Sync(r.ctx, ledger.Latest))
 		must(operator.CreateTenant(r.ctx, u.name, &wire.TenantLimits{MaxBytes: &quota}))
 		u.id = must(insist(r.cluster, func(ctx context.Context, b *server.Server) (api.Crawl, error) {
 			return b.Crawls.CreateCrawl(ctx, u.caller(), u.spec, "key")

@@ -12,6 +12,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/server"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/sys/long"
 )
 
@@ -49,7 +50,9 @@ func (r *run) bars() int { return strings.Count(r.trace.String(), "taking the pa
 // awaitReadmission allows for a cluster that is idle, where a worker probes once a minute.
 func (r *run) awaitReadmission() {
 	r.sleep(70 * second)
-	cluster, _ := insist(r.cluster, func(ctx context.Context, b *server.Server) (api.Cluster, error) { return b.Admin.Cluster(ctx) })
+	cluster, _ := insist(r.cluster, func(ctx context.Context, b *server.Server) (api.Cluster, error) {
+		return b.Admin.Cluster(ctx, ledger.Latest)
+	})
 	if slices.ContainsFunc(cluster.Workers, func(w api.Worker) bool { return w.WebFailing || w.StoreFailing }) {
 		r.breach("a worker is still out of work, although its route is back: %+v", cluster.Workers)
 	}

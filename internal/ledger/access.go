@@ -37,21 +37,21 @@ func Ask2[P rules.Part, About, A, B any](l *Ledger, look func(*P, About) (A, B),
 	return View2(l, func(part *P) (A, B) { return look(part, about) })
 }
 
-// Read is a View that shows every write which was acknowledged before the call. It fails within seconds if there is no quorum.
-func Read[T any](ctx context.Context, l *Ledger, look func(*rules.State) (T, error)) (T, error) {
-	if err := l.Sync(ctx); err != nil {
+// Read is a View that shows every write which was acknowledged before its request began. It fails within seconds if there is no quorum.
+func Read[T any](ctx context.Context, l *Ledger, consistency Consistency, look func(*rules.State) (T, error)) (T, error) {
+	if err := l.Sync(ctx, consistency); err != nil {
 		return *new(T), err
 	}
 	return View2(l, look)
 }
 
-// Update makes a decision and writes it. It calls decide again if what that has read changes meanwhile,
+// Update makes a decision and writes it, on the terms of a user's call or as OwnWork. It calls decide again if what that has read changes meanwhile,
 // or if it is not known whether the write has landed: see kv.Mirror.Update.
-func (l *Ledger) Update(ctx context.Context, decide func(*rules.State, *rules.Tx) error) error {
-	return l.update(ctx, l.control, decide)
+func (l *Ledger) Update(ctx context.Context, call *Call, decide func(*rules.State, *rules.Tx) error) error {
+	return l.update(ctx, call, l.control, decide)
 }
 
 // update is Update in any lane.
-func (l *Ledger) update(ctx context.Context, lane *kv.Lane, decide func(*rules.State, *rules.Tx) error) error {
-	return l.try(ctx, lane, math.MaxInt, decide)
+func (l *Ledger) update(ctx context.Context, call *Call, lane *kv.Lane, decide func(*rules.State, *rules.Tx) error) error {
+	return l.try(ctx, call, lane, math.MaxInt, decide)
 }

@@ -29,14 +29,14 @@ const admissionTimeout = 3 * time.Second
 // Submit admits a new crawl or queues it, or fails with ErrRefused or a *BoundError. A key that
 // the tenant has used before yields the crawl that it made then (or ErrRetired), whatever the spec is now.
 func (l *Ledger) Submit(ctx context.Context, tenant string, spec crawl.Spec, idempotencyKey string) (Crawl, error) {
-	return l.SubmitListed(ctx, tenant, tenant, spec, spec.SeedList, idempotencyKey)
+	return l.SubmitListed(ctx, Latest, OwnWork, tenant, tenant, spec, spec.SeedList, idempotencyKey)
 }
 
 // SubmitListed is Submit for a spec whose seeds are in a list, whether it names that or not. It takes the name of the token that asks.
-func (l *Ledger) SubmitListed(ctx context.Context, tenant, by string, spec crawl.Spec, list, idempotencyKey string) (Crawl, error) {
+func (l *Ledger) SubmitListed(ctx context.Context, consistency Consistency, call *Call, tenant, by string, spec crawl.Spec, list, idempotencyKey string) (Crawl, error) {
 	s := rules.Submission{ID: newID(), Tenant: tenant, CreatedBy: by, Spec: l.cipher.EncryptSpec(spec), SeedList: list, Request: requestDigest(tenant, idempotencyKey)}
 	var id string
-	err := l.apply(ctx, &applicant{subject: s.Request, tenant: tenant, decide: func(a *rules.Admission) (err error) {
+	err := l.apply(ctx, consistency, call, &applicant{subject: s.Request, tenant: tenant, decide: func(a *rules.Admission) (err error) {
 		id, err = a.Submit(s)
 		return err
 	}})
@@ -56,8 +56,8 @@ func (l *Ledger) CrawlOfKey(tenant, key string) string {
 }
 
 // NoteKey has an idempotency key stand for a crawl that another call has made.
-func (l *Ledger) NoteKey(ctx context.Context, tenant, key, id string) error {
-	return l.Update(ctx, func(s *rules.State, t *rules.Tx) error {
+func (l *Ledger) NoteKey(ctx context.Context, call *Call, tenant, key, id string) error {
+	return l.Update(ctx, call, func(s *rules.State, t *rules.Tx) error {
 		s.Requests.Adopt(t, requestDigest(tenant, key), tenant, id)
 		return nil
 	})
@@ -79,9 +79,9 @@ func requestDigest(scope, idempotencyKey string) string {
 func newID() string { return rules.CrawlIDPrefix(time.Now()) + strings.ToLower(rand.Text()[:12]) }
 
 // Resume puts a suspended or paused crawl through admission again.
-func (l *Ledger) Resume(ctx context.Context, id, key string) (Crawl, error) {
+func (l *Ledger) Resume(ctx context.Context, call *Call, id, key string) (Crawl, error) {
 	tenant, _ := Ask2(l, (*rules.Crawls).TenantOf, id)
-	err := l.apply(ctx, &applicant{subject: id, tenant: tenant, decide: func(a *rules.Admission) error { return a.Resume(id, key) }})
+	err := l.apply(ctx, Latest, call, &applicant{subject: id, tenant: tenant, decide: func(a *rules.Admission) error { return a.Resume(id, key) }})
 	return l.showChanged(ctx, id, err)
 }
 
@@ -91,16 +91,17 @@ type applicant struct {
 	tenant  string
 	decide  func(*rules.Admission) error
 	ctx     context.Context
+	call    *Call
 	verdict chan error
 }
 
-func (l *Ledger) apply(ctx context.Context, a *applicant) error {
+func (l *Ledger) apply(ctx context.Context, consistency Consistency, call *Call, a *applicant) error {
 	// Crawls end without writing a key that admission depends on. So no condition
 	// would notice that a refusal rested on a stale count.
-	if err := l.Sync(ctx); err != nil {
+	if err := l.Sync(ctx, consistency); err != nil {
 		return err
 	}
-	a.ctx, a.verdict = ctx, make(chan error, 1)
+	a.ctx, a.call, a.verdict = ctx, call, make(chan error, 1)
 	select {
 	case l.applicants <- a:
 		select {
@@ -202,12 +203,12 @@ func (l *Ledger) admit(ctx context.Context, waiting []*applicant, tries int) (re
 	defer cancel()
 	batch, rest := gather(waiting)
 	verdicts, decided := map[*applicant]error{}, len(batch)
-	err := l.try(ctx, l.control, tries, func(s *rules.State, t *rules.Tx) error {
+	err := l.try(ctx, OwnWork, l.control, tries, func(s *rules.State, t *rules.Tx) error {
 		s.Admit(t, func(admission *rules.Admission) {
 			decided = untilFull(t, batch, func(a *applicant) {
 				verdicts[a] = a.ctx.Err()
 				if verdicts[a] == nil {
-					verdicts[a] = decideFor(a.ctx, s, t, func() error { return a.decide(admission) })
+					verdicts[a] = decideFor(a.ctx, a.call, s, t, func() error { return a.decide(admission) })
 				}
 			})
 		})

@@ -45,7 +45,7 @@ func TestLimitsAreExactAmongCoordinators(t *testing.T) {
 			must(c.ledgers[0].CreateTenant(c.ctx, "small", &wire.TenantLimits{MaxRunning: new(int64(70)), MaxQueued: new(int64(20))}))
 			c.setFaults(ledgertest.Faults{Delay: 20 * time.Millisecond, WatchDelay: 30 * time.Millisecond})
 			refused := c.burst(400, func(i int) string { return []string{"small", "large"}[i%2] })
-			small, all := must(ledger.Read(c.ctx, c.ledgers[0], func(s *rules.State) (ledger.Tenant, error) { return s.Accounts.Tenant("small") })), must(ledger.Read(c.ctx, c.ledgers[0], func(s *rules.State) (ledger.Cluster, error) { return s.Workers.Cluster(), nil }))
+			small, all := must(ledger.Read(c.ctx, c.ledgers[0], ledger.Latest, func(s *rules.State) (ledger.Tenant, error) { return s.Accounts.Tenant("small") })), must(ledger.Read(c.ctx, c.ledgers[0], ledger.Latest, func(s *rules.State) (ledger.Cluster, error) { return s.Workers.Cluster(), nil }))
 			if small.Running != 70 || small.Queued != 20 || refused != 110 || all.Running != 250 || all.Queued != 40 {
 				c.Errorf("seed %d: tenant %+v, cluster %+v, %d refused", seed, small, all, refused)
 			}
@@ -71,7 +71,7 @@ func TestAWorkerAddsNoMoreCrawlsToMaxRunningThanItsMemoryHolds(t *testing.T) {
 		small.Lease.MaxCrawls = 5
 		must(c.ledgers[1].Renew(c.ctx, small))
 		c.join("large")
-		if got := must(ledger.Read(c.ctx, c.ledgers[1], func(s *rules.State) (ledger.Cluster, error) { return s.Workers.Cluster(), nil })).MaxRunning; got != 5+8*16 {
+		if got := must(ledger.Read(c.ctx, c.ledgers[1], ledger.Latest, func(s *rules.State) (ledger.Cluster, error) { return s.Workers.Cluster(), nil })).MaxRunning; got != 5+8*16 {
 			c.Errorf("max_running is %d", got)
 		}
 	})
@@ -92,7 +92,7 @@ func TestQueueServesTenantsInTurnAndInTheOrderShown(t *testing.T) {
 			if position := c.crawl(id).QueuePosition; position != 1 {
 				c.Fatalf("the next crawl has position %d", position)
 			}
-			must(c.ledgers[1].Cancel(c.ctx, running))
+			must(c.ledgers[1].Cancel(c.ctx, ledger.OwnWork, running))
 			settle()
 			if running = id; c.crawl(id).Worker != "w1" {
 				c.Fatalf("the next crawl did not start: %+v", c.crawl(id))
@@ -112,7 +112,7 @@ func TestTenantAtItsLimitHoldsUpNobodyElse(t *testing.T) {
 		waiting := c.submit("small").ID
 		c.wantState(c.submit("other").ID, crawl.Running)
 		c.wantState(waiting, crawl.Queued)
-		check(c.ledgers[1].Update(c.ctx, func(s *rules.State, tx *rules.Tx) error {
+		check(c.ledgers[1].Update(c.ctx, ledger.OwnWork, func(s *rules.State, tx *rules.Tx) error {
 			return s.Accounts.SetLimits(tx, "small", func(*wire.TenantLimits) *wire.TenantLimits { return nil })
 		}))
 		settle()
@@ -124,11 +124,11 @@ func TestFreedPlaceIsSeenByACoordinatorThatIsBehind(t *testing.T) {
 	simulate(t, options{maxRunning: 1}, func(c *cluster) {
 		first := c.submit("library").ID
 		c.clients[2].SetFaults(ledgertest.Faults{WatchDelay: 400 * time.Millisecond})
-		must(c.ledgers[1].Suspend(c.ctx, first, ""))
+		must(c.ledgers[1].Suspend(c.ctx, ledger.OwnWork, first, ""))
 		if second := c.submit("library"); second.Record.Queued != 0 {
 			c.Error("a crawl was queued although there was room")
 		}
-		if resumed := must(c.ledgers[1].Resume(c.ctx, first, "")); resumed.QueuePosition != 1 {
+		if resumed := must(c.ledgers[1].Resume(c.ctx, ledger.OwnWork, first, "")); resumed.QueuePosition != 1 {
 			c.Errorf("a resume passed the limit: %+v", resumed)
 		}
 	})
@@ -154,7 +154,7 @@ func TestIdempotencyKeyMakesOneCrawl(t *testing.T) {
 			clients.Go(func() { ids[i] = must(c.ledgers[i%3].Submit(c.ctx, "library", newSpec(), "key")).ID })
 		}
 		clients.Wait()
-		if ids = slices.Compact(ids); len(ids) != 1 || must(ledger.Read(c.ctx, c.ledgers[0], func(s *rules.State) (ledger.Cluster, error) { return s.Workers.Cluster(), nil })).Running != 1 {
+		if ids = slices.Compact(ids); len(ids) != 1 || must(ledger.Read(c.ctx, c.ledgers[0], ledger.Latest, func(s *rules.State) (ledger.Cluster, error) { return s.Workers.Cluster(), nil })).Running != 1 {
 			c.Errorf("crawls %v", ids)
 		}
 		different := newSpec()
@@ -177,12 +177,12 @@ func TestChangeWithAKeyIsMadeOnceAndTheKeysAreBounded(t *testing.T) {
 			var tries sync.WaitGroup
 			for _, l := range c.ledgers {
 				tries.Go(func() {
-					must(l.Edit(c.ctx, id, fmt.Sprint(change), func(s *crawl.Spec) error { s.Weight++; return nil }))
+					must(l.Edit(c.ctx, ledger.OwnWork, id, fmt.Sprint(change), func(s *crawl.Spec) error { s.Weight++; return nil }))
 				})
 			}
 			tries.Wait()
 		}
-		if got := must(c.ledgers[0].Crawl(c.ctx, id)); got.Spec.Weight != newSpec().Weight+changes || len(got.Record.Orders) != 64 {
+		if got := must(c.ledgers[0].Crawl(c.ctx, ledger.Latest, id)); got.Spec.Weight != newSpec().Weight+changes || len(got.Record.Orders) != 64 {
 			c.Errorf("weight %d, with %d keys", got.Spec.Weight, len(got.Record.Orders))
 		}
 	})
@@ -194,7 +194,7 @@ func TestNewBoundsReachRunningCrawls(t *testing.T) {
 		must(c.ledgers[0].CreateTenant(c.ctx, "library", &wire.TenantLimits{}))
 		c.submit("library")
 		before := w.assignment()
-		check(c.ledgers[0].Update(c.ctx, func(s *rules.State, tx *rules.Tx) error {
+		check(c.ledgers[0].Update(c.ctx, ledger.OwnWork, func(s *rules.State, tx *rules.Tx) error {
 			return s.Accounts.SetLimits(tx, "library", func(*wire.TenantLimits) *wire.TenantLimits {
 				return &wire.TenantLimits{MinDelayMs: new(int64(5000))}
 			})
@@ -206,7 +206,7 @@ func TestNewBoundsReachRunningCrawls(t *testing.T) {
 			c.Errorf("assignment %v", after)
 		}
 		_, submitted := c.ledgers[0].Submit(c.ctx, "library", newSpec(), "")
-		_, edited := c.ledgers[0].Edit(c.ctx, after.Crawl, "", func(s *crawl.Spec) error { s.Politeness.DelayMS = 0; return nil })
+		_, edited := c.ledgers[0].Edit(c.ctx, ledger.OwnWork, after.Crawl, "", func(s *crawl.Spec) error { s.Politeness.DelayMS = 0; return nil })
 		for _, err := range []error{submitted, edited} {
 			if bound, ok := errors.AsType[*ledger.BoundError](err); !ok || bound.Field != "politeness.delay_ms" {
 				c.Errorf("beyond the bound: %v", err)
@@ -218,15 +218,15 @@ func TestNewBoundsReachRunningCrawls(t *testing.T) {
 func TestOldTokenFailsAtOnceEverywhere(t *testing.T) {
 	simulate(t, options{}, func(c *cluster) {
 		old := must(c.ledgers[0].CreateTenant(c.ctx, "library", nil))
-		must(c.ledgers[1].Authenticate(c.ctx, old))
+		must(c.ledgers[1].Authenticate(c.ctx, ledger.Latest, old))
 		c.clients[1].SetFaults(ledgertest.Faults{WatchDelay: 400 * time.Millisecond})
-		fresh := must(c.ledgers[0].RotateToken(c.ctx, "library"))
-		if _, err := c.ledgers[1].Authenticate(c.ctx, old); !errors.Is(err, ledger.ErrNotFound) {
+		fresh := must(c.ledgers[0].RotateToken(c.ctx, ledger.OwnWork, "library"))
+		if _, err := c.ledgers[1].Authenticate(c.ctx, ledger.Latest, old); !errors.Is(err, ledger.ErrNotFound) {
 			c.Errorf("the old token: %v", err)
 		}
-		must(c.ledgers[1].Authenticate(c.ctx, fresh))
-		check(c.ledgers[0].Update(c.ctx, func(s *rules.State, tx *rules.Tx) error { return s.Accounts.SetToken(tx, "library", nil) }))
-		if _, err := c.ledgers[1].Authenticate(c.ctx, fresh); !errors.Is(err, ledger.ErrNotFound) {
+		must(c.ledgers[1].Authenticate(c.ctx, ledger.Latest, fresh))
+		check(c.ledgers[0].Update(c.ctx, ledger.OwnWork, func(s *rules.State, tx *rules.Tx) error { return s.Accounts.SetToken(tx, "library", nil) }))
+		if _, err := c.ledgers[1].Authenticate(c.ctx, ledger.Latest, fresh); !errors.Is(err, ledger.ErrNotFound) {
 			c.Errorf("the revoked token: %v", err)
 		}
 	})
@@ -242,13 +242,13 @@ func TestPagesMissNothingWhileCrawlsComeAndGo(t *testing.T) {
 		}
 		query := ledger.Query{Tenant: "library", Limit: 3}
 		for more := true; more; {
-			page, next, err := c.ledgers[0].Crawls(c.ctx, query)
+			page, next, err := c.ledgers[0].Crawls(c.ctx, ledger.Latest, query)
 			check(err)
 			for _, crawl := range page {
 				got, query.Before, more = append(got, crawl.ID), crawl.ID, next
 			}
-			must(c.ledgers[1].Cancel(c.ctx, query.Before))
-			check(c.ledgers[1].Delete(c.ctx, must(c.ledgers[0].Crawl(c.ctx, query.Before)), nil))
+			must(c.ledgers[1].Cancel(c.ctx, ledger.OwnWork, query.Before))
+			check(c.ledgers[1].Delete(c.ctx, ledger.OwnWork, must(c.ledgers[0].Crawl(c.ctx, ledger.Latest, query.Before)), nil))
 			time.Sleep(time.Millisecond)
 			c.submit("library")
 		}
@@ -261,15 +261,15 @@ func TestPagesMissNothingWhileCrawlsComeAndGo(t *testing.T) {
 func TestDeletedCrawlLeavesNoKeyOnceItsIdempotencyKeyHasExpired(t *testing.T) {
 	simulate(t, options{}, func(c *cluster) {
 		id := must(c.ledgers[0].Submit(c.ctx, "library", newSpec(), "key")).ID
-		if err := c.ledgers[0].Delete(c.ctx, must(c.ledgers[0].Crawl(c.ctx, id)), nil); !errors.Is(err, ledger.ErrConflict) {
+		if err := c.ledgers[0].Delete(c.ctx, ledger.OwnWork, must(c.ledgers[0].Crawl(c.ctx, ledger.Latest, id)), nil); !errors.Is(err, ledger.ErrConflict) {
 			c.Errorf("deleting it too soon: %v", err)
 		}
-		must(c.ledgers[0].Cancel(c.ctx, id))
+		must(c.ledgers[0].Cancel(c.ctx, ledger.OwnWork, id))
 		for start := range int64(1500) {
 			c.put(fmt.Sprintf("file/%s/%019d", id, start), must(proto.Marshal(&wire.SealedFile{Start: start})))
 		}
-		check(c.ledgers[0].Sync(c.ctx))
-		check(c.ledgers[0].Delete(c.ctx, must(c.ledgers[0].Crawl(c.ctx, id)), nil))
+		check(c.ledgers[0].Sync(c.ctx, ledger.Latest))
+		check(c.ledgers[0].Delete(c.ctx, ledger.OwnWork, must(c.ledgers[0].Crawl(c.ctx, ledger.Latest, id)), nil))
 		term := must(c.ledgers[0].Lead(c.ctx, "leader"))
 		check(term.DropFiles(c.ctx))
 		check(term.ForgetDeletions(c.ctx, []string{id}))

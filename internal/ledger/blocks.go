@@ -11,10 +11,10 @@ import (
 var ErrNoBlock = rules.ErrNoBlock
 
 // CreateBlock gives a block its id, and adds it. A key that the tenant has used before yields the one that it made then.
-func (l *Ledger) CreateBlock(ctx context.Context, block *wire.Block, key string) (*wire.Block, error) {
+func (l *Ledger) CreateBlock(ctx context.Context, call *Call, block *wire.Block, key string) (*wire.Block, error) {
 	block.Id = newID()
 	var id string
-	err := l.Update(ctx, func(s *rules.State, t *rules.Tx) (err error) {
+	err := l.Update(ctx, call, func(s *rules.State, t *rules.Tx) (err error) {
 		id, err = s.Accounts.CreateBlock(t, block, requestDigest("block/"+block.Tenant, key))
 		return err
 	})

@@ -1,7 +1,7 @@
 package ledger
 
-// This file is the one way by which a user's change gets into the ledger, and its answer out. The context
-// says who asks, and each transaction checks that. So no kind of change can leave a check out.
+// This file is the one way by which a user's change gets into the ledger, and its answer out. Each change
+// takes a Call, which says who asks, and each transaction checks that. So no kind of change can leave a check out.
 
 import (
 	"cmp"
@@ -32,8 +32,8 @@ var (
 	errAbandoned = fmt.Errorf("%w: nobody waits for the change any more", ErrUnavailable)
 )
 
-// A Call is a request for a change. The zero one is the operator's, without a key.
-type Call struct {
+// A Request says who asks for a change. The zero one is the operator's, without a key.
+type Request struct {
 	Tenant string
 	Token  *wire.TokenRecord // nil for the operator's own
 	// Key, unless it is empty, is noted by the call's first transaction. Whatever has the same key then changes nothing.
@@ -44,9 +44,10 @@ type Call struct {
 	HungUp func() bool
 }
 
-// A call is a Call under way.
-type call struct {
-	Call
+// A Call is a Request under way. It may take several transactions, and remembers what Confirm must wait for.
+// Each of them stands only while the token is valid, the client waits, and all that Require has added holds.
+type Call struct {
+	asked       Request
 	request, id string
 
 	mu       sync.Mutex
@@ -57,60 +58,53 @@ type call struct {
 	owner    string // see OnCrawlOf
 }
 
-type callKey struct{}
+// OwnWork takes the place of a Call for what the cluster changes by itself. It is nil.
+var OwnWork *Call
 
-// WithCall returns the context for a call's transactions, and its Confirm.
-func WithCall(ctx context.Context, c Call) context.Context {
-	return context.WithValue(ctx, callKey{}, &call{Call: c, request: requestDigest("call/"+c.Tenant, c.Key), id: newID()})
+// NewCall begins a call.
+func NewCall(r Request) *Call {
+	return &Call{asked: r, request: requestDigest("call/"+r.Tenant, r.Key), id: newID()}
 }
 
-// WithoutCall is for tidying up after a call, which must work whatever has become of its caller.
-func WithoutCall(ctx context.Context) context.Context { return WithCall(ctx, Call{}) }
+// Tidying returns a call for tidying up after another, which must work whatever has become of that one's caller.
+func Tidying() *Call { return NewCall(Request{}) }
 
-// WithoutKey is for a step before the transaction that is to note the call's key.
-func WithoutKey(ctx context.Context) context.Context {
-	c := callOf(ctx)
+// WithoutKey returns a call for a step before the transaction that is to note this call's key.
+func (c *Call) WithoutKey() *Call {
 	if c == nil {
-		return ctx
+		return nil
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return WithCall(ctx, Call{Tenant: c.Tenant, Token: c.Token, HungUp: c.HungUp})
+	return NewCall(Request{Tenant: c.asked.Tenant, Token: c.asked.Token, HungUp: c.asked.HungUp})
 }
 
-// Unattended lets a call go on although its client has gone. It is for the last step of an upload, which undoes nothing.
-func Unattended(ctx context.Context) context.Context {
-	if c := callOf(ctx); c != nil {
+// GoOnUnattended lets a call go on although its client has gone. It is for the last step of an upload, which undoes nothing.
+func (c *Call) GoOnUnattended() {
+	if c != nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.HungUp = nil
+		c.asked.HungUp = nil
 	}
-	return context.WithoutCancel(ctx)
 }
 
-// OnCrawlOf says whose crawl the context's call changes, which for the operator is not the caller's own.
-func OnCrawlOf(ctx context.Context, tenant string) {
-	if c := callOf(ctx); c != nil {
+// OnCrawlOf says whose crawl the call changes, which for the operator is not the caller's own.
+func (c *Call) OnCrawlOf(tenant string) {
+	if c != nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.owner = tenant
 	}
 }
 
-// callOf returns nil for the cluster's own work.
-func callOf(ctx context.Context) *call {
-	c, _ := ctx.Value(callKey{}).(*call)
-	return c
-}
-
-// Require checks a term now, and again in each later transaction of the context's call.
-func (l *Ledger) Require(ctx context.Context, term func(*rules.State, *rules.Tx) error) error {
-	if c := callOf(ctx); c != nil {
+// Require checks a term now, and again in each later transaction of a call.
+func (l *Ledger) Require(ctx context.Context, consistency Consistency, c *Call, term func(*rules.State, *rules.Tx) error) error {
+	if c != nil {
 		c.mu.Lock()
 		c.terms = append(c.terms, term)
 		c.mu.Unlock()
 	}
-	_, err := Read(ctx, l, func(s *rules.State) (any, error) { return s.Decide(rules.Env{Now: time.Now()}, term) })
+	_, err := Read(ctx, l, consistency, func(s *rules.State) (any, error) { return s.Decide(rules.Env{Now: time.Now()}, term) })
 	return err
 }
 
@@ -130,25 +124,24 @@ func refusalOf(id string) error {
 
 // NoteRefusal uses up the key of a call that has met a conflict or found nothing to change, since a late copy of it
 // might succeed. It reports whether an earlier try with that key has made the change.
-func (l *Ledger) NoteRefusal(ctx context.Context, conflict bool) (changed bool, _ error) {
-	c := callOf(ctx)
+func (l *Ledger) NoteRefusal(ctx context.Context, c *Call, conflict bool) (changed bool, _ error) {
 	c.mu.Lock()
-	if c.OnlyIfRefused, c.terms, c.restsOn = false, nil, 0; conflict {
+	if c.asked.OnlyIfRefused, c.terms, c.restsOn = false, nil, 0; conflict {
 		c.id += inConflict
 	} else {
 		c.id += notFound
 	}
 	c.mu.Unlock()
-	if err := l.Update(ctx, func(*rules.State, *rules.Tx) error { return nil }); err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrConflict) {
+	if err := l.Update(ctx, c, func(*rules.State, *rules.Tx) error { return nil }); err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrConflict) {
 		return false, err
 	}
 	first := Ask(l, (*rules.Requests).MadeBy, c.request)
 	return first != "" && refusalOf(first) == nil, nil
 }
 
-// RestOnCrawl says that the context's call has found its change made to a crawl, so that Confirm waits for nothing newer.
-func (l *Ledger) RestOnCrawl(ctx context.Context, id string) {
-	if c := callOf(ctx); c != nil {
+// RestOnCrawl says that a call has found its change made to a crawl, so that Confirm waits for nothing newer.
+func (l *Ledger) RestOnCrawl(c *Call, id string) {
+	if c != nil {
 		changed := Ask(l, (*rules.Backup).LastChangeOf, id)
 		c.mu.Lock()
 		defer c.mu.Unlock()
@@ -156,19 +149,18 @@ func (l *Ledger) RestOnCrawl(ctx context.Context, id string) {
 	}
 }
 
-// decideFor makes a decision on the terms of the context's call, if it has one.
-func decideFor(ctx context.Context, s *rules.State, t *rules.Tx, decide func() error) (err error) {
-	c := callOf(ctx)
+// decideFor makes a decision on the terms of a call, unless that is OwnWork.
+func decideFor(ctx context.Context, c *Call, s *rules.State, t *rules.Tx, decide func() error) (err error) {
 	if c == nil {
 		return decide()
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	// A coordinator that has been frozen may get here before anything has cancelled ctx.
-	if deadline, ok := ctx.Deadline(); ok && time.Now().After(deadline) || c.HungUp != nil && c.HungUp() {
+	if deadline, ok := ctx.Deadline(); ok && time.Now().After(deadline) || c.asked.HungUp != nil && c.asked.HungUp() {
 		return errAbandoned
 	}
-	if err := s.Accounts.CheckCaller(t, c.Token); err != nil {
+	if err := s.Accounts.CheckCaller(t, c.asked.Token); err != nil {
 		return err
 	}
 	last, _ := s.Backup.LastChange()
@@ -179,11 +171,11 @@ func decideFor(ctx context.Context, s *rules.State, t *rules.Tx, decide func() e
 		}
 	}
 	id := c.id
-	if c.OnlyIfRefused {
+	if c.asked.OnlyIfRefused {
 		id = ""
 	}
 	revision := t.Repeats(func() {
-		c.repeated, err = s.Requests.Once(t, c.request, c.Tenant, id, func() error { return s.AsUsersChange(t, cmp.Or(c.owner, c.Tenant), decide) })
+		c.repeated, err = s.Requests.Once(t, c.request, c.asked.Tenant, id, func() error { return s.AsUsersChange(t, cmp.Or(c.owner, c.asked.Tenant), decide) })
 	})
 	if revision == 0 {
 		revision = math.MaxInt64
@@ -193,7 +185,7 @@ func decideFor(ctx context.Context, s *rules.State, t *rules.Tx, decide func() e
 }
 
 // outcome is what the call's transactions have found so far. It takes nil.
-func (c *call) outcome() (decided rules.Mark, repeated bool) {
+func (c *Call) outcome() (decided rules.Mark, repeated bool) {
 	if c == nil {
 		return rules.Mark{}, false
 	}
@@ -202,10 +194,10 @@ func (c *call) outcome() (decided rules.Mark, repeated bool) {
 	return rules.Mark{Group: c.group, Revision: c.restsOn}, c.repeated
 }
 
-// CheckSameGroup fails if the coordinators have bootstrapped since the context's call was decided.
-func (l *Ledger) CheckSameGroup(ctx context.Context) error {
+// CheckSameGroup fails if the coordinators have bootstrapped since a call was decided.
+func (l *Ledger) CheckSameGroup(call *Call) error {
 	latest, _ := View2(l, (*rules.Backup).LastChange)
-	if decided, _ := callOf(ctx).outcome(); decided.Group != 0 && decided.Group != latest.Group {
+	if decided, _ := call.outcome(); decided.Group != 0 && decided.Group != latest.Group {
 		return ErrBootstrapped
 	}
 	return nil
@@ -213,12 +205,12 @@ func (l *Ledger) CheckSameGroup(ctx context.Context) error {
 
 // Confirm returns nil once the store has all that this coordinator knows. A repeated call waits only for
 // what its first try has changed, or a store that is always some seconds behind would never confirm it.
-func (l *Ledger) Confirm(ctx context.Context) error {
+func (l *Ledger) Confirm(ctx context.Context, call *Call) error {
 	change, _ := View2(l, (*rules.Backup).LastChange)
-	if err := l.CheckSameGroup(ctx); err != nil {
+	if err := l.CheckSameGroup(call); err != nil {
 		return err
 	}
-	if decided, _ := callOf(ctx).outcome(); decided.Revision != 0 {
+	if decided, _ := call.outcome(); decided.Revision != 0 {
 		change.Revision = min(change.Revision, decided.Revision)
 	}
 	return l.awaitConfirmed(ctx, change)

@@ -15,9 +15,9 @@ func (c *cluster) afterJump() (acted func() bool) {
 	l := c.ledgers[0]
 	time.Sleep(time.Second)
 	l.SetClockStep(24 * time.Hour)
-	id := must(l.CreateSchedule(c.ctx, "library", newSpec(), "", "", &wire.ScheduleRecord{Cron: "@daily", Timezone: "UTC", KeepDays: 1}, time.Now())).ID
+	id := must(l.CreateSchedule(c.ctx, ledger.OwnWork, "library", newSpec(), "", "", &wire.ScheduleRecord{Cron: "@daily", Timezone: "UTC", KeepDays: 1}, time.Now())).ID
 	return func() bool {
-		return must(ledger.Read(c.ctx, l, func(s *rules.State) (ledger.Schedule, error) { return s.Schedules.Get(id) })).Runs.Crawl != "" || len(l.PruningSchedules()) > 0
+		return must(ledger.Read(c.ctx, l, ledger.Latest, func(s *rules.State) (ledger.Schedule, error) { return s.Schedules.Get(id) })).Runs.Crawl != "" || len(l.PruningSchedules()) > 0
 	}
 }
 
@@ -51,11 +51,11 @@ func TestRunsGoByATimeThatMostClocksHaveReached(t *testing.T) {
 	} {
 		simulate(t, options{clocks: test.others}, func(c *cluster) {
 			l := c.ledgers[0]
-			id := must(l.CreateSchedule(c.ctx, "library", newSpec(), "", "", &wire.ScheduleRecord{Cron: "@daily", Timezone: "UTC"}, time.Now().Add(time.Minute))).ID
-			if time.Sleep(test.wait + 55*time.Second); must(ledger.Read(c.ctx, l, func(s *rules.State) (ledger.Schedule, error) { return s.Schedules.Get(id) })).Runs.Crawl != "" {
+			id := must(l.CreateSchedule(c.ctx, ledger.OwnWork, "library", newSpec(), "", "", &wire.ScheduleRecord{Cron: "@daily", Timezone: "UTC"}, time.Now().Add(time.Minute))).ID
+			if time.Sleep(test.wait + 55*time.Second); must(ledger.Read(c.ctx, l, ledger.Latest, func(s *rules.State) (ledger.Schedule, error) { return s.Schedules.Get(id) })).Runs.Crawl != "" {
 				t.Errorf("%s: the run is early", name)
 			}
-			if time.Sleep(7 * time.Second); must(ledger.Read(c.ctx, l, func(s *rules.State) (ledger.Schedule, error) { return s.Schedules.Get(id) })).Runs.Crawl == "" {
+			if time.Sleep(7 * time.Second); must(ledger.Read(c.ctx, l, ledger.Latest, func(s *rules.State) (ledger.Schedule, error) { return s.Schedules.Get(id) })).Runs.Crawl == "" {
 				t.Errorf("%s: the run is late", name)
 			}
 			if lead := time.Since(l.AgreedTime()); (lead - test.wait).Abs() > 3*time.Second {
@@ -70,8 +70,8 @@ func TestAClockThatWasNeverComparedCountsOnlyAfterAnOverride(t *testing.T) {
 	for _, overridden := range []bool{false, true} {
 		simulate(t, options{clocks: []ledger.AskClock{silent, silent}, overridden: overridden}, func(c *cluster) {
 			l := c.ledgers[0]
-			id := must(l.CreateSchedule(c.ctx, "library", newSpec(), "", "", &wire.ScheduleRecord{Cron: "@daily", Timezone: "UTC"}, time.Now())).ID
-			if time.Sleep(time.Minute); (must(ledger.Read(c.ctx, l, func(s *rules.State) (ledger.Schedule, error) { return s.Schedules.Get(id) })).Runs.Crawl != "") != overridden {
+			id := must(l.CreateSchedule(c.ctx, ledger.OwnWork, "library", newSpec(), "", "", &wire.ScheduleRecord{Cron: "@daily", Timezone: "UTC"}, time.Now())).ID
+			if time.Sleep(time.Minute); (must(ledger.Read(c.ctx, l, ledger.Latest, func(s *rules.State) (ledger.Schedule, error) { return s.Schedules.Get(id) })).Runs.Crawl != "") != overridden {
 				t.Errorf("overridden: %t, but the run says otherwise", overridden)
 			}
 		})

@@ -138,7 +138,9 @@ func (c *cluster) submit(tenant string) ledger.Crawl {
 	return must(c.ledgers[2].Submit(c.ctx, tenant, newSpec(), ""))
 }
 
-func (c *cluster) crawl(id string) ledger.Crawl { return must(c.ledgers[2].Crawl(c.ctx, id)) }
+func (c *cluster) crawl(id string) ledger.Crawl {
+	return must(c.ledgers[2].Crawl(c.ctx, ledger.Latest, id))
+}
 
 func (c *cluster) wantState(id string, want crawl.State) {
 	c.Helper()

@@ -119,12 +119,12 @@ func TestCoordinatorThatIsBehindRejectsNothingWrongly(t *testing.T) {
 func TestCancelFencesAtOnce(t *testing.T) {
 	withHolder(t, func(w *worker, a *wire.Assignment) {
 		w.clients[1].SetFaults(ledgertest.Faults{WatchDelay: 400 * time.Millisecond})
-		must(w.ledgers[2].Cancel(w.ctx, a.Crawl))
+		must(w.ledgers[2].Cancel(w.ctx, ledger.OwnWork, a.Crawl))
 		if result := w.commit(advance(a, 2, 20)); !result.Rejected || w.crawl(a.Crawl).Head.Position.Saved != 10 {
 			w.Errorf("a commit after the cancel: %v", result)
 		}
-		must(w.ledgers[2].Cancel(w.ctx, a.Crawl))
-		if _, err := w.ledgers[2].Resume(w.ctx, a.Crawl, ""); !errors.Is(err, ledger.ErrConflict) {
+		must(w.ledgers[2].Cancel(w.ctx, ledger.OwnWork, a.Crawl))
+		if _, err := w.ledgers[2].Resume(w.ctx, ledger.OwnWork, a.Crawl, ""); !errors.Is(err, ledger.ErrConflict) {
 			w.Errorf("resuming it: %v", err)
 		}
 	})
@@ -132,7 +132,7 @@ func TestCancelFencesAtOnce(t *testing.T) {
 
 func TestCommitNeverUndoesASuspend(t *testing.T) {
 	withHolder(t, func(w *worker, a *wire.Assignment) {
-		must(w.ledgers[2].Suspend(w.ctx, a.Crawl, ""))
+		must(w.ledgers[2].Suspend(w.ctx, ledger.OwnWork, a.Crawl, ""))
 		if a = w.assignment(); a.Run {
 			w.Error("the holder is told to run")
 		}
@@ -141,7 +141,7 @@ func TestCommitNeverUndoesASuspend(t *testing.T) {
 		if head := w.crawl(a.Crawl).Head; head.Holder != "" || head.Position.Saved != 20 {
 			w.Errorf("head %v", head)
 		}
-		must(w.ledgers[2].Resume(w.ctx, a.Crawl, ""))
+		must(w.ledgers[2].Resume(w.ctx, ledger.OwnWork, a.Crawl, ""))
 		if resumed := w.assignment(); !resumed.Run || resumed.Head.Token <= a.Head.Token {
 			w.Errorf("after the resume: %v", resumed)
 		}
@@ -150,8 +150,8 @@ func TestCommitNeverUndoesASuspend(t *testing.T) {
 
 func TestResumeThatOvertakesTheReleaseStillRuns(t *testing.T) {
 	withHolder(t, func(w *worker, a *wire.Assignment) {
-		must(w.ledgers[2].Suspend(w.ctx, a.Crawl, ""))
-		must(w.ledgers[2].Resume(w.ctx, a.Crawl, ""))
+		must(w.ledgers[2].Suspend(w.ctx, ledger.OwnWork, a.Crawl, ""))
+		must(w.ledgers[2].Resume(w.ctx, ledger.OwnWork, a.Crawl, ""))
 		if resumed := w.assignment(); !resumed.Run || resumed.Head.Token != a.Head.Token {
 			w.Errorf("before the release: %v", resumed)
 		}
@@ -164,7 +164,7 @@ func TestResumeThatOvertakesTheReleaseStillRuns(t *testing.T) {
 
 func TestFinishThatMissedAnEditIsOnlyARelease(t *testing.T) {
 	withHolder(t, func(w *worker, a *wire.Assignment) {
-		must(w.ledgers[2].Edit(w.ctx, a.Crawl, "", func(s *crawl.Spec) error { *s.Limits.MaxPages = 200; return nil }))
+		must(w.ledgers[2].Edit(w.ctx, ledger.OwnWork, a.Crawl, "", func(s *crawl.Spec) error { *s.Limits.MaxPages = 200; return nil }))
 		w.commit(ending(advance(a, 2, 100), wire.Ending_FINISH))
 		w.wantState(a.Crawl, crawl.Running)
 		w.commit(ending(advance(w.assignment(), 3, 200), wire.Ending_FINISH))
@@ -197,7 +197,7 @@ func TestWatchReturnsAsSoonAsThereIsNews(t *testing.T) {
 		if reply, took := watchDuring(func() { w.commit(advance(a, 2, 20)) }); len(reply.Changed) > 0 || took < time.Second/2 || took > time.Second {
 			w.Errorf("a commit is no news, but after %v: %v", took, reply)
 		}
-		if reply, took := watchDuring(func() { must(w.ledgers[2].Cancel(w.ctx, a.Crawl)) }); len(reply.Removed) != 1 || took != 100*time.Millisecond {
+		if reply, took := watchDuring(func() { must(w.ledgers[2].Cancel(w.ctx, ledger.OwnWork, a.Crawl)) }); len(reply.Removed) != 1 || took != 100*time.Millisecond {
 			w.Errorf("a cancel, after %v: %v", took, reply)
 		}
 		clear(known)

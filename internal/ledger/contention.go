@@ -27,7 +27,7 @@ func (l *Ledger) env() rules.Env {
 }
 
 // try is update, but fails with errContended after so many conflicts.
-func (l *Ledger) try(ctx context.Context, lane *kv.Lane, tries int, decide func(*rules.State, *rules.Tx) error) error {
+func (l *Ledger) try(ctx context.Context, call *Call, lane *kv.Lane, tries int, decide func(*rules.State, *rules.Tx) error) error {
 	err := l.mirror.Update(ctx, lane, func(s *rules.State, conflicts int) (kv.Txn, error) {
 		if conflicts == tries {
 			return kv.Txn{}, errContended
@@ -35,7 +35,7 @@ func (l *Ledger) try(ctx context.Context, lane *kv.Lane, tries int, decide func(
 		env := l.env()
 		env.Contended = conflicts >= triesTogether && tries == triesAlone
 		return s.Decide(env, func(s *rules.State, t *rules.Tx) error {
-			return decideFor(ctx, s, t, func() error { return decide(s, t) })
+			return decideFor(ctx, call, s, t, func() error { return decide(s, t) })
 		})
 	})
 	if errors.Is(err, kv.ErrTooLarge) {

@@ -14,23 +14,15 @@ import (
 // Where one takes an idempotency key, it does nothing if a change with that key has been made.
 
 // Crawl returns a crawl of any tenant.
-func (l *Ledger) Crawl(ctx context.Context, id string) (Crawl, error) {
-	if err := l.Sync(ctx); err != nil {
+func (l *Ledger) Crawl(ctx context.Context, consistency Consistency, id string) (Crawl, error) {
+	if err := l.Sync(ctx, consistency); err != nil {
 		return Crawl{}, err
 	}
 	c, err := l.show(ctx, id)
-	if errors.Is(err, ErrUnavailable) && ctx.Value(unshownKey{}) != nil && l.StoreIsFull() {
+	if errors.Is(err, ErrUnavailable) && consistency.unshown && l.StoreIsFull() {
 		return Ask2(l, (*rules.Crawls).Unshown, id)
 	}
 	return c, err
-}
-
-type unshownKey struct{}
-
-// Unshown returns the context for a call that looks a crawl up only to change or delete it. After a bootstrap no crawl can be shown
-// until the store has a snapshot, for which only deleting may make room. So such a call finds it anyway, if the store is full.
-func Unshown(ctx context.Context) context.Context {
-	return context.WithValue(ctx, unshownKey{}, true)
 }
 
 // StoreIsFull reports whether the store refuses the ledger's changes for lack of room.
@@ -62,8 +54,8 @@ func (l *Ledger) showChanged(ctx context.Context, id string, err error) (Crawl, 
 }
 
 // Crawls returns the newest that match, and whether there are more.
-func (l *Ledger) Crawls(ctx context.Context, query Query) (crawls []Crawl, more bool, err error) {
-	if err := l.Sync(ctx); err != nil {
+func (l *Ledger) Crawls(ctx context.Context, consistency Consistency, query Query) (crawls []Crawl, more bool, err error) {
+	if err := l.Sync(ctx, consistency); err != nil {
 		return nil, false, err
 	}
 	failed := l.awaitShown(ctx, func(s *rules.State) (settled bool) {
@@ -79,29 +71,29 @@ func (l *Ledger) CachedCrawl(id string) (Crawl, bool) {
 	return c, err == nil
 }
 
-func (l *Ledger) updateCrawl(ctx context.Context, id string, decide func(*rules.State, *rules.Tx) error) (Crawl, error) {
-	return l.showChanged(ctx, id, l.Update(ctx, decide))
+func (l *Ledger) updateCrawl(ctx context.Context, call *Call, id string, decide func(*rules.State, *rules.Tx) error) (Crawl, error) {
+	return l.showChanged(ctx, id, l.Update(ctx, call, decide))
 }
 
 // Edit changes a crawl's spec, apart from its seeds. It may call edit more than
 // once, under the mirror's lock, and fails with edit's error or a *BoundError.
-func (l *Ledger) Edit(ctx context.Context, id, key string, edit func(*crawl.Spec) error) (Crawl, error) {
-	return l.updateCrawl(ctx, id, func(s *rules.State, t *rules.Tx) error { return s.Crawls.Edit(t, id, key, edit) })
+func (l *Ledger) Edit(ctx context.Context, call *Call, id, key string, edit func(*crawl.Spec) error) (Crawl, error) {
+	return l.updateCrawl(ctx, call, id, func(s *rules.State, t *rules.Tx) error { return s.Crawls.Edit(t, id, key, edit) })
 }
 
 // Suspend stops a crawl until it is resumed.
-func (l *Ledger) Suspend(ctx context.Context, id, key string) (Crawl, error) {
-	return l.updateCrawl(ctx, id, func(s *rules.State, t *rules.Tx) error { return s.Crawls.Suspend(t, id, key) })
+func (l *Ledger) Suspend(ctx context.Context, call *Call, id, key string) (Crawl, error) {
+	return l.updateCrawl(ctx, call, id, func(s *rules.State, t *rules.Tx) error { return s.Crawls.Suspend(t, id, key) })
 }
 
 // Cancel ends a crawl, and keeps what it has saved.
-func (l *Ledger) Cancel(ctx context.Context, id string) (Crawl, error) {
-	return l.updateCrawl(ctx, id, func(s *rules.State, t *rules.Tx) error { return s.Crawls.Cancel(t, id) })
+func (l *Ledger) Cancel(ctx context.Context, call *Call, id string) (Crawl, error) {
+	return l.updateCrawl(ctx, call, id, func(s *rules.State, t *rules.Tx) error { return s.Crawls.Cancel(t, id) })
 }
 
 // BeginCancel is Cancel, except that a large crawl only stops at first: see [rules.Crawls.BeginCancel].
-func (l *Ledger) BeginCancel(ctx context.Context, id string) (Crawl, error) {
-	return l.updateCrawl(ctx, id, func(s *rules.State, t *rules.Tx) error { return s.Crawls.BeginCancel(t, id) })
+func (l *Ledger) BeginCancel(ctx context.Context, call *Call, id string) (Crawl, error) {
+	return l.updateCrawl(ctx, call, id, func(s *rules.State, t *rules.Tx) error { return s.Crawls.BeginCancel(t, id) })
 }
 
 // Delete forgets a crawl that has ended, and notes that its objects are to be removed. If the crawl
@@ -109,15 +101,15 @@ func (l *Ledger) BeginCancel(ctx context.Context, id string) (Crawl, error) {
 //
 // A crawl whose finish is not shown yet counts as running, unless the store is full. That
 // cannot take the finish until it has room, and deleting crawls is how it gets room.
-func (l *Ledger) Delete(ctx context.Context, c Crawl, checkStore func() error) error {
-	return l.delete(ctx, c, checkStore, func(s *rules.State, t *rules.Tx, doomed rules.Crawl, asked int64) error {
+func (l *Ledger) Delete(ctx context.Context, call *Call, c Crawl, checkStore func() error) error {
+	return l.delete(ctx, call, c, checkStore, func(s *rules.State, t *rules.Tx, doomed rules.Crawl, asked int64) error {
 		return s.Catalog.Delete(t, doomed, asked)
 	})
 }
 
 // Prune is Delete for a run that is older than its schedule keeps them.
-func (l *Ledger) Prune(ctx context.Context, c Crawl, checkStore func() error) error {
-	return l.delete(ctx, c, checkStore, func(s *rules.State, t *rules.Tx, run rules.Crawl, asked int64) error {
+func (l *Ledger) Prune(ctx context.Context, call *Call, c Crawl, checkStore func() error) error {
+	return l.delete(ctx, call, c, checkStore, func(s *rules.State, t *rules.Tx, run rules.Crawl, asked int64) error {
 		return s.Catalog.Prune(t, run, asked)
 	})
 }
@@ -125,7 +117,7 @@ func (l *Ledger) Prune(ctx context.Context, c Crawl, checkStore func() error) er
 // askStore returns what a transaction needs to tell whether a retired crawl may need another.
 func (l *Ledger) askStore(ctx context.Context, id string, checkStore func() error) (int64, error) {
 	var retired bool
-	asked, err := Read(ctx, l, func(s *rules.State) (int64, error) {
+	asked, err := Read(ctx, l, Latest, func(s *rules.State) (int64, error) {
 		_, err := s.Crawls.Get(id)
 		retired = errors.Is(err, ErrRetired)
 		return s.Catalog.LastRetirement(), nil
@@ -136,7 +128,7 @@ func (l *Ledger) askStore(ctx context.Context, id string, checkStore func() erro
 	return asked, err
 }
 
-func (l *Ledger) delete(ctx context.Context, c Crawl, checkStore func() error, decide func(*rules.State, *rules.Tx, Crawl, int64) error) error {
+func (l *Ledger) delete(ctx context.Context, call *Call, c Crawl, checkStore func() error, decide func(*rules.State, *rules.Tx, Crawl, int64) error) error {
 	if err := l.awaitShown(ctx, func(s *rules.State) bool { return s.Crawls.StopIsShown(c.ID) }); err != nil {
 		return err
 	}
@@ -145,7 +137,7 @@ func (l *Ledger) delete(ctx context.Context, c Crawl, checkStore func() error, d
 	if err != nil {
 		return err
 	}
-	return l.Update(ctx, func(s *rules.State, t *rules.Tx) error {
+	return l.Update(ctx, call, func(s *rules.State, t *rules.Tx) error {
 		if !full && !s.Crawls.StopIsShown(c.ID) {
 			return fmt.Errorf("%w: the crawl has not ended", ErrConflict)
 		}

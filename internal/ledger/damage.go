@@ -17,7 +17,7 @@ func (l *Ledger) NoteDamage(ctx context.Context, id string, place *wire.Ref) err
 // NoteDamages is NoteDamage for one place of each of some crawls.
 func (l *Ledger) NoteDamages(ctx context.Context, places map[string]*wire.Ref) error {
 	for ids := range slices.Chunk(slices.Sorted(maps.Keys(places)), rules.HeadsPerTxn) {
-		err := l.Update(ctx, func(s *rules.State, t *rules.Tx) error {
+		err := l.Update(ctx, OwnWork, func(s *rules.State, t *rules.Tx) error {
 			for _, id := range ids {
 				s.Checks.NoteDamage(t, id, places[id])
 			}

@@ -15,7 +15,7 @@ func (l *Ledger) SetClockStep(by time.Duration) {
 
 // CreateOldToken makes a named token of the operator's as a release without a keyring did.
 func (l *Ledger) CreateOldToken(ctx context.Context, secret string) error {
-	return l.Update(ctx, func(s *rules.State, t *rules.Tx) error {
+	return l.Update(ctx, OwnWork, func(s *rules.State, t *rules.Tx) error {
 		_, err := s.Accounts.CreateToken(t, &wire.TokenRecord{Id: newID(), Tenant: rules.OperatorTenant, Sha256: hashToken(secret)}, nil, "")
 		return err
 	})

@@ -179,11 +179,16 @@ func (w *backup) use(ctx context.Context, c *cluster, random *rand.Rand) {
 			}
 			continue
 		}
-		action := l.Crawl
+		action := func(ctx context.Context, id string) (ledger.Crawl, error) { return l.Crawl(ctx, ledger.Latest, id) }
 		if n := random.IntN(50); n < 10 {
-			suspend := func(ctx context.Context, id string) (ledger.Crawl, error) { return l.Suspend(ctx, id, "") }
-			resume := func(ctx context.Context, id string) (ledger.Crawl, error) { return l.Resume(ctx, id, "") }
-			action = []func(context.Context, string) (ledger.Crawl, error){l.Cancel, suspend, resume}[min(n, 2)]
+			suspend := func(ctx context.Context, id string) (ledger.Crawl, error) {
+				return l.Suspend(ctx, ledger.OwnWork, id, "")
+			}
+			resume := func(ctx context.Context, id string) (ledger.Crawl, error) {
+				return l.Resume(ctx, ledger.OwnWork, id, "")
+			}
+			cancel := func(ctx context.Context, id string) (ledger.Crawl, error) { return l.Cancel(ctx, ledger.OwnWork, id) }
+			action = []func(context.Context, string) (ledger.Crawl, error){cancel, suspend, resume}[min(n, 2)]
 		}
 		if got, err := action(ctx, ids[random.IntN(len(ids))]); err == nil {
 			if got.Head.Position.Saved < saved[got.ID] {

@@ -24,7 +24,7 @@ func TestTenantCannotFillTheLedgerWithSuspendedCrawls(t *testing.T) {
 			if errors.Is(err, ledger.ErrRefused) {
 				break
 			}
-			if ids = append(ids, must(l.Suspend(c.ctx, must(submitted, err).ID, "")).ID); len(ids) > 256 {
+			if ids = append(ids, must(l.Suspend(c.ctx, ledger.OwnWork, must(submitted, err).ID, "")).ID); len(ids) > 256 {
 				c.Fatal("it keeps more than 256 MiB")
 			}
 		}
@@ -32,9 +32,9 @@ func TestTenantCannotFillTheLedgerWithSuspendedCrawls(t *testing.T) {
 			c.Errorf("it was refused after %d MiB", len(ids))
 		}
 		c.submit("neighbour")
-		if _, err := l.Edit(c.ctx, ids[0], "", func(s *crawl.Spec) error { s.Scope.Exclude = spec.Seeds; return nil }); !errors.Is(err, ledger.ErrRefused) {
+		if _, err := l.Edit(c.ctx, ledger.OwnWork, ids[0], "", func(s *crawl.Spec) error { s.Scope.Exclude = spec.Seeds; return nil }); !errors.Is(err, ledger.ErrRefused) {
 			c.Errorf("growing a crawl instead: %v", err)
 		}
-		must(l.Edit(c.ctx, ids[0], "", func(s *crawl.Spec) error { s.Weight = 2; return nil }))
+		must(l.Edit(c.ctx, ledger.OwnWork, ids[0], "", func(s *crawl.Spec) error { s.Weight = 2; return nil }))
 	})
 }

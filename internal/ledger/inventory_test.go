@@ -65,7 +65,7 @@ func TestARestartedCoordinatorKnowsThatALeaseEndedLongAgo(t *testing.T) {
 		time.Sleep(10 * time.Minute)
 		restarted := ledger.New(ledger.Config{Log: slog.New(slog.DiscardHandler)})
 		c.tasks.Go(func() { _ = restarted.Run(c.ctx, c.clients[1]) })
-		check(restarted.Sync(c.ctx))
+		check(restarted.Sync(c.ctx, ledger.Latest))
 		if got := ledger.View(restarted, (*rules.Workers).LastLeave); left.IsZero() || got.Before(left) || time.Since(got) < 4*time.Minute || !ledger.View(c.ledgers[0], (*rules.Workers).LastLeave).Equal(left) {
 			c.Errorf("a lease ended %v ago, and it takes that for %v", time.Since(left), time.Since(got))
 		}

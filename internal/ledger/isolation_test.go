@@ -64,10 +64,10 @@ func TestAChangeOfStateDoesNotRewriteACrawlsPatterns(t *testing.T) {
 		for range 128 {
 			ids = append(ids, must(l.Submit(c.ctx, "library", spec, "")).ID)
 		}
-		must(l.Edit(c.ctx, ids[0], "", func(s *crawl.Spec) error { s.Name = "renamed"; return nil }))
+		must(l.Edit(c.ctx, ledger.OwnWork, ids[0], "", func(s *crawl.Spec) error { s.Name = "renamed"; return nil }))
 		largest := c.largestWrite()
-		must(l.Suspend(c.ctx, ids[0], "a"))
-		must(l.Resume(c.ctx, ids[0], "b"))
+		must(l.Suspend(c.ctx, ledger.OwnWork, ids[0], "a"))
+		must(l.Resume(c.ctx, ledger.OwnWork, ids[0], "b"))
 		if n := w.finishAll(); n != len(ids) {
 			c.Errorf("%d crawls were finished", n)
 		}
@@ -88,7 +88,7 @@ func TestAChangeOfStateDoesNotRewriteACrawlsPatterns(t *testing.T) {
 func TestHugeRecordsOfAnOlderReleaseBlockNothing(t *testing.T) {
 	const huge, crawls = 3 << 20, 4
 	setLimits := func(c *cluster, limits *wire.TenantLimits) {
-		check(c.ledgers[0].Update(c.ctx, func(s *rules.State, tx *rules.Tx) error {
+		check(c.ledgers[0].Update(c.ctx, ledger.OwnWork, func(s *rules.State, tx *rules.Tx) error {
 			return s.Accounts.SetLimits(tx, "old", func(*wire.TenantLimits) *wire.TenantLimits { return limits })
 		}))
 	}
@@ -105,7 +105,7 @@ func TestHugeRecordsOfAnOlderReleaseBlockNothing(t *testing.T) {
 		"resumed together": {crawl.Suspended, crawl.Running, func(w *worker, ids []string) {
 			w.setFaults(ledgertest.Faults{Delay: time.Millisecond}) // so that they wait in the line together
 			for _, id := range ids {
-				w.tasks.Go(func() { must(w.ledgers[0].Resume(w.ctx, id, "")) })
+				w.tasks.Go(func() { must(w.ledgers[0].Resume(w.ctx, ledger.OwnWork, id, "")) })
 			}
 		}},
 	} {
@@ -190,7 +190,7 @@ func TestACrawlThatIsEditedWithoutPauseHoldsUpNoOthersStart(t *testing.T) {
 			edited := c.submit("editor").ID
 			c.keepEditing(edited)
 			for i := range 8 {
-				c.tasks.Go(func() { _, _ = c.ledgers[2].Resume(c.ctx, edited, fmt.Sprint(i)) })
+				c.tasks.Go(func() { _, _ = c.ledgers[2].Resume(c.ctx, ledger.OwnWork, edited, fmt.Sprint(i)) })
 			}
 			time.Sleep(100 * time.Millisecond)
 			ctx, cancel := context.WithTimeout(c.ctx, 2*time.Second)

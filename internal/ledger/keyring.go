@@ -31,8 +31,8 @@ func (l *Ledger) ReadKeys() []string {
 }
 
 // renewKeyring brings the ledger into line with this coordinator's secret.
-func (l *Ledger) renewKeyring(ctx context.Context, c Cipher) error {
-	return l.Update(ctx, func(s *rules.State, t *rules.Tx) error {
+func (l *Ledger) renewKeyring(ctx context.Context, call *Call, c Cipher) error {
+	return l.Update(ctx, call, func(s *rules.State, t *rules.Tx) error {
 		s.Secrets.RenewKeyring(t, func(keys []string) []string {
 			if len(keys) == 0 { // An upgrade may come together with a new secret.
 				keys = append([]string{c.Secret}, slices.DeleteFunc(c.secrets()[1:], func(old string) bool { return old == "" })...)

@@ -167,11 +167,11 @@ func (l *Ledger) Run(ctx context.Context, data kv.KV) error {
 
 // Sync returns once this coordinator knows of every write that was acknowledged
 // before the call. It fails at once if the quorum has been lost for a while.
-func (l *Ledger) Sync(ctx context.Context) error {
+func (l *Ledger) Sync(ctx context.Context, consistency Consistency) error {
 	if failpoint.On("stale-mirror") {
 		return l.mirror.CheckQuorum()
 	}
-	return l.mirror.Sync(ctx)
+	return l.mirror.SyncFor(ctx, consistency.poll)
 }
 
 // AllowBackup waits for the backup to have all that this coordinator knows. It gives up when the
@@ -190,11 +190,11 @@ func (l *Ledger) backedUpBy(ctx context.Context, change rules.Mark, deadline tim
 
 // CheckHealth is Sync, but does not wait for a coordinator that is still starting, or bootstrapping. That ends only when the
 // store has the epoch's first snapshot, since no crawl can be shown before. If the store fails, it serves what it can.
-func (l *Ledger) CheckHealth(ctx context.Context) error {
+func (l *Ledger) CheckHealth(ctx context.Context, consistency Consistency) error {
 	if !l.mirror.IsAttached() {
 		return ErrUnavailable
 	}
-	if err := l.Sync(ctx); err != nil {
+	if err := l.Sync(ctx, consistency); err != nil {
 		return err
 	}
 	if w := l.backup.Load(); w != nil && !(*w).StoreHasFailed() && !Ask(l, (*rules.Backup).Has, 1) {

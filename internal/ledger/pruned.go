@@ -8,8 +8,8 @@ import (
 )
 
 // ReturnMarks is rules.Catalog.ReturnMark for each of a few hundred crawls. Any coordinator may call it.
-func (l *Ledger) ReturnMarks(ctx context.Context, marks map[string]*wire.KeptCrawl) error {
-	return l.Update(ctx, func(s *rules.State, t *rules.Tx) error {
+func (l *Ledger) ReturnMarks(ctx context.Context, call *Call, marks map[string]*wire.KeptCrawl) error {
+	return l.Update(ctx, call, func(s *rules.State, t *rules.Tx) error {
 		for id, mark := range marks {
 			s.Catalog.ReturnMark(t, id, mark)
 		}

@@ -14,7 +14,7 @@ import (
 )
 
 func (c *cluster) workers() []ledger.Worker {
-	return must(ledger.Read(c.ctx, c.ledgers[2], func(s *rules.State) (ledger.Cluster, error) { return s.Workers.Cluster(), nil })).Workers
+	return must(ledger.Read(c.ctx, c.ledgers[2], ledger.Latest, func(s *rules.State) (ledger.Cluster, error) { return s.Workers.Cluster(), nil })).Workers
 }
 
 // outlastGrace waits until the first leader's clocks run.
@@ -139,7 +139,7 @@ func TestWithoutQuorumCallsFailPromptly(t *testing.T) {
 		c.setFaults(ledgertest.Faults{Cut: true})
 		for _, most := range []time.Duration{2 * time.Second, 0} {
 			began := time.Now()
-			if _, err := c.ledgers[2].Crawl(c.ctx, id); !errors.Is(err, ledger.ErrUnavailable) || time.Since(began) > most {
+			if _, err := c.ledgers[2].Crawl(c.ctx, ledger.Latest, id); !errors.Is(err, ledger.ErrUnavailable) || time.Since(began) > most {
 				c.Errorf("after %v: %v", time.Since(began), err)
 			}
 		}

@@ -22,10 +22,10 @@ const runsPerSecond, runBurst = 25, 20_000
 
 // CreateSchedule takes a record with a cron line, its zone and the choice of deduplication, and
 // the time of the first run. Otherwise it is like SubmitListed.
-func (l *Ledger) CreateSchedule(ctx context.Context, tenant string, spec crawl.Spec, list, key string, record *wire.ScheduleRecord, first time.Time) (Schedule, error) {
+func (l *Ledger) CreateSchedule(ctx context.Context, call *Call, tenant string, spec crawl.Spec, list, key string, record *wire.ScheduleRecord, first time.Time) (Schedule, error) {
 	s := rules.Submission{ID: newID(), Tenant: tenant, Spec: l.cipher.EncryptSpec(spec), SeedList: list, Request: requestDigest("schedule/"+tenant, key)}
 	var id string
-	err := l.Update(ctx, func(state *rules.State, t *rules.Tx) (err error) {
+	err := l.Update(ctx, call, func(state *rules.State, t *rules.Tx) (err error) {
 		id, err = state.Schedules.Create(t, s, record, first)
 		return err
 	})
@@ -48,8 +48,8 @@ func (l *Ledger) HasScheduleChange(id, key string) bool {
 }
 
 // EditSchedule is rules.Schedules.Edit. It may call edit more than once, with the spec's secrets decrypted.
-func (l *Ledger) EditSchedule(ctx context.Context, id, key string, edit rules.ScheduleEdit) (Schedule, error) {
-	err := l.Update(ctx, func(state *rules.State, t *rules.Tx) error {
+func (l *Ledger) EditSchedule(ctx context.Context, call *Call, id, key string, edit rules.ScheduleEdit) (Schedule, error) {
+	err := l.Update(ctx, call, func(state *rules.State, t *rules.Tx) error {
 		return state.Schedules.Edit(t, id, scheduleChange(id, key), func(record *wire.ScheduleRecord, spec crawl.Spec) (*rules.Submission, time.Time, error) {
 			s, first, err := edit(record, l.cipher.DecryptSpec(spec))
 			if s != nil {

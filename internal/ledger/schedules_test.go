@@ -18,7 +18,7 @@ func TestSchedulesThatAreAlwaysDueArePacedAndDelayNoOtherTenant(t *testing.T) {
 	long.AndWithRace(t)
 	simulate(t, options{}, func(c *cluster) {
 		schedule := func(tenant string) string {
-			return must(c.ledgers[0].CreateSchedule(c.ctx, tenant, newSpec(), "", "", &wire.ScheduleRecord{Cron: "* * * * *", Timezone: "UTC"}, time.Now())).ID
+			return must(c.ledgers[0].CreateSchedule(c.ctx, ledger.OwnWork, tenant, newSpec(), "", "", &wire.ScheduleRecord{Cron: "* * * * *", Timezone: "UTC"}, time.Now())).ID
 		}
 		must(c.ledgers[0].CreateTenant(c.ctx, "busy", &wire.TenantLimits{MaxRunning: new(int64(1)), MaxQueued: new(int64(1))}))
 		must(c.ledgers[0].CreateTenant(c.ctx, "neighbour", nil))
@@ -47,7 +47,7 @@ func TestSchedulesThatAreAlwaysDueArePacedAndDelayNoOtherTenant(t *testing.T) {
 		}
 		id := schedule("neighbour")
 		time.Sleep(time.Second)
-		if got := must(ledger.Read(c.ctx, c.ledgers[0], func(s *rules.State) (ledger.Schedule, error) { return s.Schedules.Get(id) })).Runs; got.Outcome != "made" {
+		if got := must(ledger.Read(c.ctx, c.ledgers[0], ledger.Latest, func(s *rules.State) (ledger.Schedule, error) { return s.Schedules.Get(id) })).Runs; got.Outcome != "made" {
 			t.Errorf("the neighbour's run: %v", got)
 		}
 	})

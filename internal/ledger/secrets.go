@@ -16,11 +16,11 @@ func (l *Ledger) Cipher() Cipher { return l.cipher }
 // that. It returns how many it cannot decrypt, which it leaves as they are.
 func (term *Term) Reencrypt(ctx context.Context, c Cipher) (locked int, _ error) {
 	before := View(term.Ledger, (*rules.Secrets).ReadKeys)
-	if err := term.Ledger.renewKeyring(ctx, c); err != nil {
+	if err := term.Ledger.renewKeyring(ctx, OwnWork, c); err != nil {
 		return 0, err
 	}
 	for changed := len(before) > 0 && !slices.Equal(before, View(term.Ledger, (*rules.Secrets).ReadKeys)); ; changed = true { // A schedule can hand its old secrets to a run meanwhile.
-		all, err := Read(ctx, term.Ledger, func(s *rules.State) ([]rules.Secret, error) { return s.Secrets.List(), nil })
+		all, err := Read(ctx, term.Ledger, Latest, func(s *rules.State) ([]rules.Secret, error) { return s.Secrets.List(), nil })
 		if err != nil {
 			return 0, err
 		}

@@ -12,9 +12,9 @@ import (
 // This file has the calls about seed lists. Package rules describes their life.
 
 // BeginSeedList returns the id under which a tenant's new list may be stored until a time.
-func (l *Ledger) BeginSeedList(ctx context.Context, tenant string, until time.Time) (string, error) {
+func (l *Ledger) BeginSeedList(ctx context.Context, call *Call, tenant string, until time.Time) (string, error) {
 	id := newID()
-	return id, l.Update(ctx, func(s *rules.State, t *rules.Tx) error { return s.SeedLists.Begin(t, id, tenant, until) })
+	return id, l.Update(ctx, call, func(s *rules.State, t *rules.Tx) error { return s.SeedLists.Begin(t, id, tenant, until) })
 }
 
 // CheckSeedList fails if a list that is being stored has grown beyond its tenant's room, as far as this coordinator knows.
@@ -34,8 +34,8 @@ func (l *Ledger) SeedListOfKey(tenant, key string) (id string, _ *wire.SeedListR
 }
 
 // FirstSeedList returns the list that was made first with an idempotency key. If that is another than this one, it closes this one.
-func (l *Ledger) FirstSeedList(ctx context.Context, tenant, id, key string) (first string, record *wire.SeedListRecord, err error) {
-	err = l.Update(ctx, func(s *rules.State, t *rules.Tx) error {
+func (l *Ledger) FirstSeedList(ctx context.Context, call *Call, tenant, id, key string) (first string, record *wire.SeedListRecord, err error) {
+	err = l.Update(ctx, call, func(s *rules.State, t *rules.Tx) error {
 		first, record = s.SeedLists.First(t, tenant, id, requestDigest("list/"+tenant, key))
 		return nil
 	})
@@ -43,9 +43,9 @@ func (l *Ledger) FirstSeedList(ctx context.Context, tenant, id, key string) (fir
 }
 
 // AddSeeds adds a list to a crawl that has not ended, and some origins to those that get its session.
-func (l *Ledger) AddSeeds(ctx context.Context, id, key, list string, signedIn []string) (Crawl, error) {
+func (l *Ledger) AddSeeds(ctx context.Context, call *Call, id, key, list string, signedIn []string) (Crawl, error) {
 	key = cmp.Or(key, newID()) // so that the decision can tell if it has landed
-	return l.updateCrawl(ctx, id, func(s *rules.State, t *rules.Tx) error { return s.SeedLists.AddSeeds(t, id, key, list, signedIn) })
+	return l.updateCrawl(ctx, call, id, func(s *rules.State, t *rules.Tx) error { return s.SeedLists.AddSeeds(t, id, key, list, signedIn) })
 }
 
 // DropSeedLists closes the lists that have expired, and forgets those that nothing needs. It reports whether there were any of the latter.

@@ -14,7 +14,7 @@ func (l *Ledger) Reindex(ctx context.Context, c *wire.CollectionRecord, damaged 
 	if View(l, func(s *rules.State) bool { return s.Collections.HasTable(c.Id, damaged) }) {
 		l.log.Warn("a table of a collection's index is damaged, and the index is made again", "tenant", c.Tenant, "collection", c.Name, "table", damaged)
 	}
-	return l.Update(ctx, func(s *rules.State, t *rules.Tx) error {
+	return l.Update(ctx, OwnWork, func(s *rules.State, t *rules.Tx) error {
 		s.Collections.Reindex(t, c, damaged)
 		return nil
 	})

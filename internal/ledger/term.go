@@ -43,7 +43,7 @@ type Term struct {
 // Lead begins a term, and ends whichever was before it. Workers are told to find the leader at address.
 func (l *Ledger) Lead(ctx context.Context, address string) (*Term, error) {
 	var number int64
-	err := l.Update(ctx, func(s *rules.State, t *rules.Tx) error {
+	err := l.Update(ctx, OwnWork, func(s *rules.State, t *rules.Tx) error {
 		number = s.Workers.Lead(t, address)
 		return nil
 	})
@@ -58,7 +58,7 @@ func (l *Ledger) Lead(ctx context.Context, address string) (*Term, error) {
 }
 
 func (term *Term) updateIn(ctx context.Context, lane *kv.Lane, decide func(*rules.State, *rules.Tx)) error {
-	return term.Ledger.update(ctx, lane, func(s *rules.State, t *rules.Tx) error { return s.Within(t, term.Term, decide) })
+	return term.Ledger.update(ctx, OwnWork, lane, func(s *rules.State, t *rules.Tx) error { return s.Within(t, term.Term, decide) })
 }
 
 // Update is Ledger.Update for a decision that stands only during the term.
@@ -68,7 +68,7 @@ func (term *Term) Update(ctx context.Context, decide func(*rules.State, *rules.T
 
 // try is Update for a decision that is made again later. See Ledger.try.
 func (term *Term) try(ctx context.Context, tries int, decide func(*rules.State, *rules.Tx)) error {
-	return term.Ledger.try(ctx, term.Ledger.control, tries, func(s *rules.State, t *rules.Tx) error { return s.Within(t, term.Term, decide) })
+	return term.Ledger.try(ctx, OwnWork, term.Ledger.control, tries, func(s *rules.State, t *rules.Tx) error { return s.Within(t, term.Term, decide) })
 }
 
 // updateSome has decide take the first few of some things, and then of the rest. One that is contended holds up no other.

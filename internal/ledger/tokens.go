@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
@@ -39,20 +38,20 @@ func hashToken(token string) []byte {
 }
 
 // Authenticate returns the valid token whose secret this is, or ErrNoToken.
-func (l *Ledger) Authenticate(ctx context.Context, secret string) (*wire.TokenRecord, error) {
+func (l *Ledger) Authenticate(ctx context.Context, consistency Consistency, secret string) (*wire.TokenRecord, error) {
 	hash := hashToken(secret)
-	token, err := Read(ctx, l, func(s *rules.State) (*wire.TokenRecord, error) { return s.Accounts.Authenticate(hash, time.Now()) })
-	if err == nil {
-		kv.SkipNextSync(ctx)
+	token, err := Read(ctx, l, consistency, func(s *rules.State) (*wire.TokenRecord, error) { return s.Accounts.Authenticate(hash, time.Now()) })
+	if err == nil && consistency.poll != nil {
+		consistency.poll.SkipNextSync()
 	}
 	return token, err
 }
 
 // CreateToken gives a named token its id and its secret, of which only a hash is kept. It fails with ErrNoToken if its maker
 // is no longer valid. A key that the same maker has used before yields the token that it made then, and never makes that anew.
-func (l *Ledger) CreateToken(ctx context.Context, token, maker *wire.TokenRecord, key string) (made *wire.TokenRecord, secret string, err error) {
+func (l *Ledger) CreateToken(ctx context.Context, call *Call, token, maker *wire.TokenRecord, key string) (made *wire.TokenRecord, secret string, err error) {
 	if token.Tenant == rules.OperatorTenant { // or it would end with those of a secret that has just been replaced
-		if err := l.renewKeyring(WithoutCall(ctx), l.cipher); err != nil {
+		if err := l.renewKeyring(ctx, Tidying(), l.cipher); err != nil {
 			return nil, "", err
 		}
 	}
@@ -61,7 +60,7 @@ func (l *Ledger) CreateToken(ctx context.Context, token, maker *wire.TokenRecord
 	secret = secretOf(token.Id)
 	token.Sha256 = hashToken(secret)
 	var earlier string
-	err = l.Update(ctx, func(s *rules.State, t *rules.Tx) (err error) {
+	err = l.Update(ctx, call, func(s *rules.State, t *rules.Tx) (err error) {
 		earlier, err = s.Accounts.CreateToken(t, token, maker, requestDigest("token/"+token.Tenant+"/"+maker.GetId(), key))
 		return err
 	})
@@ -79,10 +78,10 @@ func (l *Ledger) CreateToken(ctx context.Context, token, maker *wire.TokenRecord
 }
 
 // RotateToken gives a tenant a new token, in place of all others.
-func (l *Ledger) RotateToken(ctx context.Context, name string) (string, error) {
+func (l *Ledger) RotateToken(ctx context.Context, call *Call, name string) (string, error) {
 	token := newToken()
-	err := l.Update(ctx, func(s *rules.State, t *rules.Tx) error { return s.Accounts.SetToken(t, name, hashToken(token)) })
-	if _, repeated := callOf(ctx).outcome(); err == nil && repeated {
+	err := l.Update(ctx, call, func(s *rules.State, t *rules.Tx) error { return s.Accounts.SetToken(t, name, hashToken(token)) })
+	if _, repeated := call.outcome(); err == nil && repeated {
 		return "", fmt.Errorf("%w: an earlier try has replaced the token, which is shown only once; replace it again, with a new Idempotency-Key", ErrConflict)
 	}
 	return token, err

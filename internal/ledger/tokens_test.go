@@ -17,14 +17,14 @@ import (
 func TestANamedTokenEndsAtOnceEverywhereAndLeavesNoHeir(t *testing.T) {
 	for way, end := range map[string]func(*cluster, string){
 		"deleted": func(c *cluster, id string) {
-			check(c.ledgers[0].Update(c.ctx, func(s *rules.State, tx *rules.Tx) error {
+			check(c.ledgers[0].Update(c.ctx, ledger.OwnWork, func(s *rules.State, tx *rules.Tx) error {
 				s.Accounts.DeleteToken(tx, "library", id)
 				return nil
 			}))
 		},
-		"rotated": func(c *cluster, _ string) { must(c.ledgers[0].RotateToken(c.ctx, "library")) },
+		"rotated": func(c *cluster, _ string) { must(c.ledgers[0].RotateToken(c.ctx, ledger.OwnWork, "library")) },
 		"revoked": func(c *cluster, _ string) {
-			check(c.ledgers[0].Update(c.ctx, func(s *rules.State, tx *rules.Tx) error { return s.Accounts.SetToken(tx, "library", nil) }))
+			check(c.ledgers[0].Update(c.ctx, ledger.OwnWork, func(s *rules.State, tx *rules.Tx) error { return s.Accounts.SetToken(tx, "library", nil) }))
 		},
 		"expired": func(*cluster, string) { time.Sleep(10 * time.Second) },
 	} {
@@ -32,10 +32,10 @@ func TestANamedTokenEndsAtOnceEverywhereAndLeavesNoHeir(t *testing.T) {
 			simulate(t, options{}, func(c *cluster) {
 				must(c.ledgers[0].CreateTenant(c.ctx, "library", nil))
 				wanted := &wire.TokenRecord{Tenant: "library", ExpiresUnixMs: time.Now().Add(10 * time.Second).UnixMilli()}
-				_, secret, err := c.ledgers[0].CreateToken(c.ctx, wanted, nil, "")
+				_, secret, err := c.ledgers[0].CreateToken(c.ctx, ledger.OwnWork, wanted, nil, "")
 				check(err)
-				token := must(c.ledgers[1].Authenticate(c.ctx, secret))
-				must(c.ledgers[2].Authenticate(c.ctx, secret))
+				token := must(c.ledgers[1].Authenticate(c.ctx, ledger.Latest, secret))
+				must(c.ledgers[2].Authenticate(c.ctx, ledger.Latest, secret))
 				c.clients[1].SetFaults(ledgertest.Faults{WatchDelay: 800 * time.Millisecond})
 				c.clients[2].SetFaults(ledgertest.Faults{WatchDelay: 400 * time.Millisecond})
 				end(c, token.Id)
@@ -50,16 +50,16 @@ func TestANamedTokenEndsAtOnceEverywhereAndLeavesNoHeir(t *testing.T) {
 					}
 				}
 				wantNoToken("a call that was under way", func() (*wire.TokenRecord, error) {
-					heir, _, err := c.ledgers[2].CreateToken(c.ctx, &wire.TokenRecord{Tenant: "library"}, token, "")
+					heir, _, err := c.ledgers[2].CreateToken(c.ctx, ledger.OwnWork, &wire.TokenRecord{Tenant: "library"}, token, "")
 					return heir, err
 				})
-				wantNoToken("the token", func() (*wire.TokenRecord, error) { return c.ledgers[1].Authenticate(c.ctx, secret) })
+				wantNoToken("the token", func() (*wire.TokenRecord, error) { return c.ledgers[1].Authenticate(c.ctx, ledger.Latest, secret) })
 				wantNoToken("its links", func() (*wire.TokenRecord, error) {
-					return ledger.Read(c.ctx, c.ledgers[1], func(s *rules.State) (*wire.TokenRecord, error) {
+					return ledger.Read(c.ctx, c.ledgers[1], ledger.Latest, func(s *rules.State) (*wire.TokenRecord, error) {
 						return s.Accounts.Token("library", token.Id, time.Now())
 					})
 				})
-				if all := must(ledger.Read(c.ctx, c.ledgers[0], func(s *rules.State) ([]*wire.TokenRecord, error) { return s.Accounts.Tokens("library"), nil })); slices.ContainsFunc(all, func(t *wire.TokenRecord) bool { return t.Id != token.Id }) {
+				if all := must(ledger.Read(c.ctx, c.ledgers[0], ledger.Latest, func(s *rules.State) ([]*wire.TokenRecord, error) { return s.Accounts.Tokens("library"), nil })); slices.ContainsFunc(all, func(t *wire.TokenRecord) bool { return t.Id != token.Id }) {
 					c.Errorf("it has an heir: %v", all)
 				}
 			})
@@ -71,7 +71,7 @@ func TestTokensAreBoundedWhoeverMakesThemAndExpiredOnesMakeRoom(t *testing.T) {
 	simulate(t, options{}, func(c *cluster) {
 		must(c.ledgers[0].CreateTenant(c.ctx, "library", nil))
 		create := func(l *ledger.Ledger, expires int64) error {
-			_, _, err := l.CreateToken(c.ctx, &wire.TokenRecord{Tenant: "library", ExpiresUnixMs: expires}, nil, "")
+			_, _, err := l.CreateToken(c.ctx, ledger.OwnWork, &wire.TokenRecord{Tenant: "library", ExpiresUnixMs: expires}, nil, "")
 			return err
 		}
 		check(create(c.ledgers[0], 1))
@@ -84,7 +84,7 @@ func TestTokensAreBoundedWhoeverMakesThemAndExpiredOnesMakeRoom(t *testing.T) {
 			})
 		}
 		makers.Wait()
-		if all := must(ledger.Read(c.ctx, c.ledgers[0], func(s *rules.State) ([]*wire.TokenRecord, error) { return s.Accounts.Tokens("library"), nil })); len(all) != rules.MaxTokens || slices.ContainsFunc(all, func(t *wire.TokenRecord) bool { return t.ExpiresUnixMs != 0 }) {
+		if all := must(ledger.Read(c.ctx, c.ledgers[0], ledger.Latest, func(s *rules.State) ([]*wire.TokenRecord, error) { return s.Accounts.Tokens("library"), nil })); len(all) != rules.MaxTokens || slices.ContainsFunc(all, func(t *wire.TokenRecord) bool { return t.ExpiresUnixMs != 0 }) {
 			c.Errorf("%d tokens, of which the first is %v", len(all), all[0])
 		}
 	})
@@ -103,12 +103,12 @@ func TestANewSecretAtTheUpgradeEndsTheOperatorsNamedTokens(t *testing.T) {
 			c.tasks.Go(func() { _ = l.Run(c.ctx, client) })
 			time.Sleep(time.Second)
 			for range 2 { // without a keyring, and with one
-				if _, err := l.Authenticate(c.ctx, "named"); errors.Is(err, ledger.ErrNoToken) != given.ends {
+				if _, err := l.Authenticate(c.ctx, ledger.Latest, "named"); errors.Is(err, ledger.ErrNoToken) != given.ends {
 					c.Errorf("%+v: the old token gets %v", given, err)
 				}
-				_, secret, err := l.CreateToken(c.ctx, &wire.TokenRecord{Tenant: rules.OperatorTenant}, nil, "")
+				_, secret, err := l.CreateToken(c.ctx, ledger.OwnWork, &wire.TokenRecord{Tenant: rules.OperatorTenant}, nil, "")
 				check(err)
-				must(l.Authenticate(c.ctx, secret))
+				must(l.Authenticate(c.ctx, ledger.Latest, secret))
 			}
 		})
 	}

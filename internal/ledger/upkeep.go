@@ -35,7 +35,7 @@ func (l *Ledger) AwaitBackup(ctx context.Context, epoch int64) error {
 
 // TakeTrail is rules.Storage.TakeTrail.
 func (l *Ledger) TakeTrail(ctx context.Context, reader any) (trail rules.Trail, _ error) {
-	if err := l.Sync(ctx); err != nil {
+	if err := l.Sync(ctx, Latest); err != nil {
 		return trail, err
 	}
 	l.mirror.Exclusive(func(s *rules.State) { trail = s.Storage.TakeTrail(reader) })

@@ -11,11 +11,11 @@ import (
 
 // CreateWebhook gives a webhook its id, encrypts its URL and its secret, and adds it.
 // A key that the tenant has used before yields the one that it made then.
-func (l *Ledger) CreateWebhook(ctx context.Context, tenant string, hook *wire.Webhook, key string) (Webhook, error) {
+func (l *Ledger) CreateWebhook(ctx context.Context, call *Call, tenant string, hook *wire.Webhook, key string) (Webhook, error) {
 	hook.Id = newID()
 	hook.Url, hook.Secret = l.cipher.encrypt(hook.Url), l.cipher.encrypt(hook.Secret)
 	var id string
-	err := l.Update(ctx, func(s *rules.State, t *rules.Tx) (err error) {
+	err := l.Update(ctx, call, func(s *rules.State, t *rules.Tx) (err error) {
 		id, err = s.Webhooks.Create(t, tenant, hook, requestDigest("webhook/"+tenant, key))
 		return err
 	})

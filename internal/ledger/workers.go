@@ -33,7 +33,7 @@ func (l *Ledger) Renew(ctx context.Context, request *wire.RenewRequest) (*wire.R
 		return nil, fmt.Errorf("%w: a lease needs an id and slots", ErrMalformed)
 	}
 	var expired bool
-	err := l.update(ctx, l.renewals, func(s *rules.State, t *rules.Tx) (err error) {
+	err := l.update(ctx, OwnWork, l.renewals, func(s *rules.State, t *rules.Tx) (err error) {
 		expired, err = s.Workers.Renew(t, request)
 		return err
 	})
@@ -46,7 +46,7 @@ func (l *Ledger) Renew(ctx context.Context, request *wire.RenewRequest) (*wire.R
 // Leave ends a lease.
 func (l *Ledger) Leave(ctx context.Context, request *wire.LeaveRequest) (*wire.LeaveReply, error) {
 	reply := new(wire.LeaveReply)
-	return reply, l.Update(ctx, func(s *rules.State, t *rules.Tx) error {
+	return reply, l.Update(ctx, OwnWork, func(s *rules.State, t *rules.Tx) error {
 		reply.Refused = s.Workers.Leave(t, request)
 		return nil
 	})
@@ -80,7 +80,7 @@ func (l *Ledger) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.W
 // assignments reads linearizably. A stale answer could hand a worker a crawl that it has just
 // finished, and a coordinator that is cut off would otherwise keep saying that there is no news.
 func (l *Ledger) assignments(ctx context.Context, request *wire.WatchRequest) (*wire.WatchReply, error) {
-	err := l.Sync(ctx)
+	err := l.Sync(ctx, Latest)
 	if err != nil {
 		return nil, err
 	}
@@ -131,7 +131,7 @@ func (l *Ledger) Commit(ctx context.Context, request *wire.CommitRequest) (*wire
 // handed back to the worker, unless it came alone, so that the others' answer does not wait for it.
 func (l *Ledger) commitPart(ctx context.Context, request *wire.CommitRequest, results []*wire.CommitResult, start, end int) error {
 	commit := func(lane *kv.Lane, tries, from, to int) error {
-		return l.try(ctx, lane, tries, func(s *rules.State, t *rules.Tx) error {
+		return l.try(ctx, OwnWork, lane, tries, func(s *rules.State, t *rules.Tx) error {
 			s.Workers.Commit(t, request.Lease, request.Commits[from:to], results[from:to], from == 0)
 			return nil
 		})
@@ -164,7 +164,7 @@ func (l *Ledger) commitPart(ctx context.Context, request *wire.CommitRequest, re
 // Seal adds a file to a crawl's archive: see rules.Storage.Seal.
 func (l *Ledger) Seal(ctx context.Context, request *wire.SealRequest) (*wire.SealReply, error) {
 	reply := new(wire.SealReply)
-	return reply, l.Update(ctx, func(s *rules.State, t *rules.Tx) (err error) {
+	return reply, l.Update(ctx, OwnWork, func(s *rules.State, t *rules.Tx) (err error) {
 		reply.Useless, err = s.Storage.Seal(t, request)
 		return err
 	})
@@ -173,7 +173,7 @@ func (l *Ledger) Seal(ctx context.Context, request *wire.SealRequest) (*wire.Sea
 // Accuse notes that the evidence of a worker's death points at some crawls.
 func (l *Ledger) Accuse(ctx context.Context, request *wire.AccuseRequest) (err error) {
 	for done := false; !done && err == nil; {
-		err = l.Update(ctx, func(s *rules.State, t *rules.Tx) error {
+		err = l.Update(ctx, OwnWork, func(s *rules.State, t *rules.Tx) error {
 			done = s.Workers.Accuse(t, request)
 			return nil
 		})

@@ -37,6 +37,18 @@ type Catalog struct {
 	Ledger *ledger.Ledger
 	Cache  *Cache // which must listen to that Ledger
 	Store  store.Store
+
+	consistency ledger.Consistency // of its reads: see At
+	call        *ledger.Call       // for which it makes changes; each method that users' changes enter by sets it
+}
+
+// apart returns a Catalog for work that is no part of any request.
+func (c Catalog) apart() Catalog { return Catalog{Ledger: c.Ledger, Cache: c.Cache, Store: c.Store} }
+
+// At returns a Catalog that reads the ledger with a request's consistency. Without At, that is ledger.Latest.
+func (c Catalog) At(consistency ledger.Consistency) Catalog {
+	c.consistency = consistency
+	return c
 }
 
 const (
@@ -93,7 +105,7 @@ func (c Catalog) withIndex(ctx context.Context, read func(index, *wire.Catalog) 
 		if !pack.IsDamage(err) {
 			return err
 		}
-		if failure := c.Ledger.Sync(ctx); failure != nil {
+		if failure := c.Ledger.Sync(ctx, c.consistency); failure != nil {
 			return failure
 		} else if ledger.View(c.Ledger, (*rules.Catalog).Root).GetVersion() == root.GetVersion() {
 			return err
@@ -199,7 +211,7 @@ func (c Catalog) Filed(ctx context.Context, tenant, id string) (ledger.Crawl, er
 
 // Needed is CrawlOf for a crawl whose pages another needs. It is found although it has been deleted.
 func (c Catalog) Needed(ctx context.Context, tenant, id string) (ledger.Crawl, error) {
-	found, err := c.Ledger.Crawl(ctx, id)
+	found, err := c.Ledger.Crawl(ctx, c.consistency, id)
 	if errors.Is(err, ledger.ErrRetired) && IsID(id) {
 		absent := found
 		switch data, askStore := c.Cache.get(id); {
@@ -241,7 +253,7 @@ func (c Catalog) readRetired(ctx context.Context, tenant, id string) (ledger.Cra
 			return found, err
 		}
 		// It may have been moved or deleted meanwhile.
-		if failure := c.Ledger.Sync(ctx); failure != nil {
+		if failure := c.Ledger.Sync(ctx, c.consistency); failure != nil {
 			return ledger.Crawl{}, failure
 		} else if ledger.Ask(c.Ledger, (*rules.Catalog).IsDeleted, id) {
 			return ledger.Crawl{}, ledger.ErrNoCrawl
@@ -265,7 +277,7 @@ func (c Catalog) StoredFiles(ctx context.Context, ids []string) (map[string][]*w
 
 // HasRecord reports whether the ledger or the store has a crawl's record, even one that is damaged.
 func (c Catalog) HasRecord(ctx context.Context, id string) (bool, error) {
-	if _, err := c.Ledger.Crawl(ctx, id); !errors.Is(err, ledger.ErrRetired) {
+	if _, err := c.Ledger.Crawl(ctx, c.consistency, id); !errors.Is(err, ledger.ErrRetired) {
 		return true, err
 	}
 	if _, err := readOld(ctx, c.Store, id); !errors.Is(err, ledger.ErrNoCrawl) {

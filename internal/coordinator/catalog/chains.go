@@ -42,7 +42,8 @@ func (c Catalog) CheckBase(ctx context.Context, tenant, base string) error {
 }
 
 // Delete forgets a crawl that has ended.
-func (c Catalog) Delete(ctx context.Context, doomed ledger.Crawl) error {
+func (c Catalog) Delete(ctx context.Context, call *ledger.Call, doomed ledger.Crawl) error {
+	c.call = call
 	defer c.settleAround(doomed)
 	discard := doomed.Discard
 	return c.withCurrent(ctx, doomed, func(doomed ledger.Crawl) error {
@@ -54,9 +55,10 @@ func (c Catalog) Delete(ctx context.Context, doomed ledger.Crawl) error {
 }
 
 // Discard has a crawl that is deleted already stop waiting for damage to be mended.
-func (c Catalog) Discard(ctx context.Context, id string) error {
+func (c Catalog) Discard(ctx context.Context, call *ledger.Call, id string) error {
+	c.call = call
 	defer c.settleAround(ledger.Crawl{ID: id})
-	return c.Ledger.Update(ctx, func(s *rules.State, t *rules.Tx) error { s.Catalog.AskToDiscard(t, id); return nil })
+	return c.Ledger.Update(ctx, c.call, func(s *rules.State, t *rules.Tx) error { s.Catalog.AskToDiscard(t, id); return nil })
 }
 
 // Prune is Delete for a run that is older than its schedule keeps them.
@@ -64,7 +66,7 @@ func (c Catalog) Prune(ctx context.Context, run ledger.Crawl) error {
 	return c.withCurrent(ctx, run, func(run ledger.Crawl) error { return c.delete(ctx, run, c.Ledger.Prune) })
 }
 
-func (c Catalog) delete(ctx context.Context, doomed ledger.Crawl, forget func(context.Context, ledger.Crawl, func() error) error) error {
+func (c Catalog) delete(ctx context.Context, doomed ledger.Crawl, forget func(context.Context, *ledger.Call, ledger.Crawl, func() error) error) error {
 	if doomed.Record.Schedule != "" && doomed.Spec.Base() != "" && !ledger.Ask(c.Ledger, (*rules.Crawls).Has, doomed.ID) { // Its schedule may go back to that.
 		entries, _, err := c.stored(ctx, []string{doomed.ID}, nil)
 		if err != nil {
@@ -73,13 +75,14 @@ func (c Catalog) delete(ctx context.Context, doomed ledger.Crawl, forget func(co
 			doomed.Spec.DedupAgainst = e.Parent
 		}
 	}
-	return forget(ctx, doomed, func() error {
+	return forget(ctx, c.call, doomed, func() error {
 		return errors.Join(c.checkLast(ctx, doomed.ID), c.checkNoneVanished(ctx, doomed.Record.Tenant))
 	})
 }
 
 // DeleteDamaged is Delete for a crawl of which CrawlOf says that it is damaged. It belongs to one of the tenants.
-func (c Catalog) DeleteDamaged(ctx context.Context, id string, tenants []string, discard bool) error {
+func (c Catalog) DeleteDamaged(ctx context.Context, call *ledger.Call, id string, tenants []string, discard bool) error {
+	c.call = call
 	relabelled := ledger.View(c.Ledger, (*rules.Catalog).Root).GetRelabelled()
 	entries, _, err := c.stored(ctx, []string{id}, nil)
 	e := entries[id]

@@ -60,7 +60,7 @@ type Editor struct {
 
 // edit makes one change.
 func (e *Editor) edit(ctx context.Context, do func(*change) error) error {
-	if err := errors.Join(e.CheckStore(ctx), e.Ledger.Sync(ctx)); err != nil {
+	if err := errors.Join(e.CheckStore(ctx), e.Ledger.Sync(ctx, e.consistency)); err != nil {
 		return err
 	}
 	c := e.newChange(ledger.View(e.Ledger, (*rules.Catalog).Root), e.Shape)

@@ -16,7 +16,7 @@ func IsRecordDamaged(err error) bool { return errors.Is(err, errRecordDamaged) }
 
 // Every returns up to n crawls from an id on, oldest first, with the deleted ones that others need. Next is the id from which to go on.
 func (c Catalog) Every(ctx context.Context, from string, n int) (page Page, _ error) {
-	if err := c.Ledger.Sync(ctx); err != nil {
+	if err := c.Ledger.Sync(ctx, c.consistency); err != nil {
 		return page, err
 	} else if ledger.View(c.Ledger, (*rules.Catalog).HasRetired) && ledger.View(c.Ledger, (*rules.Catalog).Root).GetOld() == wire.OldRecords_OLD_MOVING {
 		return page, errors.New("the records of an earlier format have yet to be moved")

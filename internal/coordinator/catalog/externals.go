@@ -12,7 +12,6 @@ import (
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
-	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -24,7 +23,7 @@ const settlePatience = time.Second
 func (c Catalog) SettleExternalSource(ctx context.Context, id string, read *wire.ExternalSource) error {
 	found, unread := c.Needed(ctx, "", id)
 	if errors.Is(unread, ledger.ErrNoCrawl) {
-		return c.Ledger.Update(ctx, func(s *rules.State, t *rules.Tx) error {
+		return c.Ledger.Update(ctx, c.call, func(s *rules.State, t *rules.Tx) error {
 			s.Collections.SettleExternalSource(t, ledger.Crawl{ID: id}, read, rules.Settlement{})
 			return nil
 		})
@@ -59,7 +58,7 @@ func (c Catalog) SettleExternalSource(ctx context.Context, id string, read *wire
 	for collection, some := range needs {
 		s.Embeds[collection] = archive.EmbedsOf(some...)
 	}
-	return c.Ledger.Update(ctx, func(state *rules.State, t *rules.Tx) error {
+	return c.Ledger.Update(ctx, c.call, func(state *rules.State, t *rules.Tx) error {
 		state.Collections.SettleExternalSource(t, found, read, s)
 		return nil
 	})
@@ -70,6 +69,7 @@ func isOfOriginals(reference *wire.Need) bool { return len(reference.Embeds) == 
 // settleAround follows a move or a deletion, so that pages have their embeds again by the time of its answer.
 // It is no part of the caller's change: whatever it fails to do, the leader does.
 func (c Catalog) settleAround(all ...ledger.Crawl) {
+	c = c.apart()
 	ctx, cancel := context.WithTimeout(context.Background(), settlePatience)
 	defer cancel()
 	settle := func() {
@@ -97,7 +97,7 @@ func (c Catalog) settleAround(all ...ledger.Crawl) {
 // addReferences adds the references to an external source to the needs of the referrers' collections. It returns the referrers whose references have ended.
 func (c Catalog) addReferences(ctx context.Context, source string, g *wire.ExternalSource, byCollection map[string][]*wire.Need) (ended []string, _ error) {
 	for id, reference := range g.Loans {
-		switch referrer, err := c.Needed(kv.Synced(ctx), "", id); {
+		switch referrer, err := c.At(c.consistency.Synced()).Needed(ctx, "", id); {
 		case errors.Is(err, ledger.ErrNoCrawl), ledger.Ask(c.Ledger, (*rules.Collections).IsUnlisted, id):
 			ended = append(ended, id)
 		case err == nil && len(reference.Embeds) == 0 && ledger.Ask(c.Ledger, (*rules.Checks).HasOwnDamage, source) && c.hasAllOriginals(ctx, referrer): // or its alert would never end

@@ -232,7 +232,7 @@ func (l *listing) noteUnread(id string, err error) error {
 // gatherLoose goes through the crawls whose files the index may lack, in the order in which they move.
 func (l *listing) gatherLoose(ctx context.Context) error {
 	for query, more := (ledger.Query{Tenant: l.Tenant, Limit: 5 * liveStep}), true; more; {
-		page, further, err := l.Ledger.Crawls(ctx, query)
+		page, further, err := l.Ledger.Crawls(ctx, l.consistency, query)
 		for i := 0; err == nil && i < len(page); i++ {
 			query.Before, err = page[i].ID, l.gather(ctx, page[i])
 		}
@@ -243,7 +243,7 @@ func (l *listing) gatherLoose(ctx context.Context) error {
 	var ids []string
 	if ledger.View(l.Ledger, (*rules.Catalog).HasRetired) && ledger.View(l.Ledger, (*rules.Catalog).Root).GetOld() != wire.OldRecords_OLD_GONE {
 		old, err := l.allOldIDs(ctx, l.Tenant)
-		if ids, err = old, errors.Join(err, l.Ledger.Sync(ctx)); err != nil {
+		if ids, err = old, errors.Join(err, l.Ledger.Sync(ctx, l.consistency)); err != nil {
 			return err
 		}
 	}

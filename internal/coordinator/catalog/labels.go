@@ -13,7 +13,8 @@ import (
 )
 
 // Relabel changes the labels of a crawl that has ended, wherever its record is. Its retries move with it.
-func (c Catalog) Relabel(ctx context.Context, ended ledger.Crawl, key string, edit func(*crawl.Spec) error) error {
+func (c Catalog) Relabel(ctx context.Context, call *ledger.Call, ended ledger.Crawl, key string, edit func(*crawl.Spec) error) error {
+	c.call = call
 	var retries []ledger.Crawl
 	defer func() { c.settleAround(append(retries, ended)...) }()
 	return c.withCurrent(ctx, ended, func(ended ledger.Crawl) error {
@@ -25,7 +26,7 @@ func (c Catalog) Relabel(ctx context.Context, ended ledger.Crawl, key string, ed
 				return err
 			}
 		}
-		return c.Ledger.Update(ctx, func(s *rules.State, t *rules.Tx) error { return s.Collections.Relabel(t, ended, retries, key, edit) })
+		return c.Ledger.Update(ctx, c.call, func(s *rules.State, t *rules.Tx) error { return s.Collections.Relabel(t, ended, retries, key, edit) })
 	})
 }
 

@@ -22,7 +22,7 @@ const noteTimeout = 2 * time.Second
 func IsSegment(place *wire.Ref) bool { return strings.HasPrefix(place.Object, segmentsPrefix) }
 
 func (c Catalog) noteLost(entries map[string]*wire.CatalogEntry, records map[string][]byte) {
-	// Not the reader's context, which would make this a change of its caller's.
+	c = c.apart() // It is no part of the reader's request.
 	ctx, cancel := context.WithTimeout(context.Background(), noteTimeout)
 	defer cancel()
 	asking, cancel := context.WithTimeout(ctx, noteTimeout/2)

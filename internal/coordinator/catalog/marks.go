@@ -50,14 +50,15 @@ func (e *Editor) RetireMarks(ctx context.Context, r rules.Retention) (more bool,
 }
 
 // DeleteCollection also takes the collection's pruned runs out of its tenant's list of files, as many as it can in a moment. The leader sees to the rest.
-func (c Catalog) DeleteCollection(ctx context.Context, record *wire.CollectionRecord) error {
-	if err := c.Ledger.Update(ctx, func(s *rules.State, t *rules.Tx) error { return s.Collections.Delete(t, record) }); err != nil {
+func (c Catalog) DeleteCollection(ctx context.Context, call *ledger.Call, record *wire.CollectionRecord) error {
+	c.call = call
+	if err := c.Ledger.Update(ctx, c.call, func(s *rules.State, t *rules.Tx) error { return s.Collections.Delete(t, record) }); err != nil {
 		return err
 	}
 	patience, cancel := context.WithTimeout(context.Background(), settlePatience) // It is no part of the caller's change.
 	defer cancel()
 	for range rules.MaxReturnedMarks / deletedAtOnce {
-		if found, err := c.returnMarksOf(patience, record.Id); !found || err != nil {
+		if found, err := c.apart().returnMarksOf(patience, record.Id); !found || err != nil {
 			break
 		}
 	}
@@ -119,5 +120,5 @@ func (c Catalog) returnMarksOf(ctx context.Context, collection string) (found bo
 	if err != nil || len(marks) == 0 {
 		return false, err
 	}
-	return true, c.Ledger.ReturnMarks(ctx, marks)
+	return true, c.Ledger.ReturnMarks(ctx, c.call, marks)
 }

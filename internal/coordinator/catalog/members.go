@@ -8,7 +8,6 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/catalog/tree"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
-	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -16,7 +15,7 @@ import (
 // Members returns some of a collection's ended crawls, also its external sources and those that are only kept or have just left, with the highest ids below a text.
 // It returns where to go on, or "" at the end. Of a crawl whose record is damaged it has only the ID.
 func (c Catalog) Members(ctx context.Context, collection *wire.CollectionRecord, below string, limit int) (members []ledger.Crawl, next string, _ error) {
-	ids, err := ledger.Read(ctx, c.Ledger, func(s *rules.State) ([]string, error) { return s.Collections.EndedIn(collection), nil }) // first, since crawls and labels move from there
+	ids, err := ledger.Read(ctx, c.Ledger, c.consistency, func(s *rules.State) ([]string, error) { return s.Collections.EndedIn(collection), nil }) // first, since crawls and labels move from there
 	if err == nil {
 		err = c.withIndex(ctx, func(x index, _ *wire.Catalog) error {
 			r, n := tree.Prefixed(membersPrefix(collection.Id)), 0
@@ -42,7 +41,7 @@ func (c Catalog) Members(ctx context.Context, collection *wire.CollectionRecord,
 	}
 	members = make([]ledger.Crawl, len(ids))
 	err = tree.Each(len(ids), func(i int) (err error) {
-		if members[i], err = c.Needed(kv.Synced(ctx), "", ids[i]); errors.Is(err, ledger.ErrNoCrawl) {
+		if members[i], err = c.At(c.consistency.Synced()).Needed(ctx, "", ids[i]); errors.Is(err, ledger.ErrNoCrawl) {
 			members[i], err = ledger.Crawl{}, nil
 		} else if errors.Is(err, errRecordDamaged) {
 			members[i], err = ledger.Crawl{ID: ids[i]}, nil

@@ -66,7 +66,7 @@ func (m Mirror) update(ctx context.Context, segment string) error {
 		return err
 	} else if ours != nil {
 		return store.Write(ctx, m.Replica, segment, ours)
-	} else if err := m.Ledger.Sync(ctx); err != nil {
+	} else if err := m.Ledger.Sync(ctx, m.consistency); err != nil {
 		return err
 	}
 	var entries map[string]*wire.CatalogEntry
@@ -98,7 +98,7 @@ func (m Mirror) dropReplaced(ctx context.Context, segment string, successors map
 	for successor, entries := range successors {
 		_, ours, theirs, err := m.read(ctx, successor)
 		if arrived = arrived && theirs != nil; err == nil && theirs == nil && ours == nil {
-			_, _, err = Catalog{m.Ledger, Unheard(), m.Store}.stored(ctx, slices.Collect(maps.Keys(entries)), nil)
+			_, _, err = Catalog{Ledger: m.Ledger, Cache: Unheard(), Store: m.Store}.stored(ctx, slices.Collect(maps.Keys(entries)), nil)
 		}
 		if err != nil {
 			return err

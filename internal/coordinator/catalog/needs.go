@@ -190,7 +190,7 @@ func mayHaveEmbeds(e *archiveindex.Entry) bool {
 
 func (c Catalog) captures(indexes *archive.Index, of *wire.CollectionRecord) *collection.Reader {
 	locate := func(ctx context.Context, damaged string) (*wire.CollectionManifest, error) {
-		return c.Ledger.LocateCollection(ctx, of, damaged)
+		return c.Ledger.LocateCollection(ctx, c.consistency, of, damaged)
 	}
 	return collection.NewReader(indexes, locate, c.ArchiveOf, time.Second)
 }

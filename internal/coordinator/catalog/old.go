@@ -254,7 +254,7 @@ func (c Catalog) checkNoOldChild(ctx context.Context, base string) error {
 		return nil
 	}
 	marks, err := listOld(ctx, c.Store, oldChildren+base+"/", "", -1)
-	if err = errors.Join(err, c.Ledger.Sync(ctx)); err != nil {
+	if err = errors.Join(err, c.Ledger.Sync(ctx, c.consistency)); err != nil {
 		return err
 	}
 	for _, mark := range marks {
@@ -306,7 +306,7 @@ func (e *Editor) MoveOld(ctx context.Context) (more bool, _ error) {
 	if ledger.View(e.Ledger, (*rules.Catalog).Root).GetOld() == wire.OldRecords_OLD_GONE || time.Since(e.oldPassed) < oldRest {
 		return false, nil
 	}
-	if err := errors.Join(e.CheckStore(ctx), e.Ledger.Sync(ctx)); err != nil {
+	if err := errors.Join(e.CheckStore(ctx), e.Ledger.Sync(ctx, e.consistency)); err != nil {
 		return false, err
 	}
 	names, err := listOld(ctx, e.Store, oldRecords, e.oldAfter, Batch)

@@ -154,7 +154,7 @@ func (s *search) page() (ids []string, next string) {
 func (s *search) searchDamaged(ctx context.Context) error {
 	if s.Warning != crawl.WarnDamaged && s.Warning != AnyWarning {
 		return nil
-	} else if err := s.Ledger.Sync(ctx); err != nil {
+	} else if err := s.Ledger.Sync(ctx, s.consistency); err != nil {
 		return err
 	}
 	ids := slices.DeleteFunc(ledger.View(s.Ledger, (*rules.Checks).DamagedCrawls), func(id string) bool { return s.Before != "" && id >= s.Before })
@@ -188,7 +188,7 @@ func (s *search) searchLedger(ctx context.Context) error {
 		step.Limit = liveStep
 	}
 	for {
-		page, more, err := s.Ledger.Crawls(ctx, step)
+		page, more, err := s.Ledger.Crawls(ctx, s.consistency, step)
 		for _, c := range page {
 			if s.wants(c) {
 				s.found[c.ID] = c
@@ -210,7 +210,7 @@ func (s *search) searchLedger(ctx context.Context) error {
 func (s *search) searchStore(ctx context.Context) error {
 	if ledger.View(s.Ledger, (*rules.Catalog).Root).GetOld() != wire.OldRecords_OLD_GONE {
 		ids, horizon, err := s.oldIDs(ctx, s.Query)
-		if err = errors.Join(err, s.Ledger.Sync(ctx)); err != nil {
+		if err = errors.Join(err, s.Ledger.Sync(ctx, s.consistency)); err != nil {
 			return err
 		}
 		for _, id := range ids {

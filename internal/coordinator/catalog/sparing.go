@@ -17,7 +17,6 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	archiveindex "github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/ledger"
-	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store/pack"
 )
@@ -72,7 +71,7 @@ func (x *exam) successorsOf(ctx context.Context, run ledger.Crawl) collection.Fi
 	return func(c *collection.Capture) (bool, error) {
 		if _, known := isRun[c.Crawl]; !known {
 			id := strings.Clone(c.Crawl)
-			other, err := x.Needed(kv.Synced(ctx), "", id)
+			other, err := x.At(x.consistency.Synced()).Needed(ctx, "", id)
 			if unlessGone(err) != nil && !pack.IsDamage(err) {
 				return false, err
 			}

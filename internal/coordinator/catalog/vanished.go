@@ -75,7 +75,7 @@ func (c Catalog) tenantIn(ctx context.Context, warc store.Object) string {
 func (c *change) enterVanished(ctx context.Context, mayBeLost func(id string) bool) error {
 	folders, err := c.folders(ctx, func(id string) bool { return mayBeLost(id) && c.after[id] == nil })
 	if err == nil {
-		err = c.Ledger.Sync(ctx)
+		err = c.Ledger.Sync(ctx, c.consistency)
 	}
 	if err != nil {
 		return err

@@ -65,7 +65,7 @@ func TestWebhooksCannotFloodASiteUnderManyNamesAndLoseNoEvent(t *testing.T) {
 		}}))
 		submit := func(tenant string, crawls int, hosts ...string) {
 			for _, host := range hosts {
-				must(l.CreateWebhook(ctx, tenant, &wire.Webhook{Url: "http://" + host, Secret: "whsec_c2VjcmV0"}, ""))
+				must(l.CreateWebhook(ctx, ledger.OwnWork, tenant, &wire.Webhook{Url: "http://" + host, Secret: "whsec_c2VjcmV0"}, ""))
 			}
 			spec := crawl.DefaultSpec()
 			spec.Seeds = []string{"http://a.test/"}
@@ -117,7 +117,7 @@ func TestAConnectionServesOneWebhook(t *testing.T) {
 		spec := crawl.DefaultSpec()
 		spec.Seeds = []string{"http://a.test/"}
 		for _, tenant := range []string{"one", "two"} {
-			must(l.CreateWebhook(ctx, tenant, &wire.Webhook{Url: "http://hooks.test/" + tenant, Secret: "whsec_c2VjcmV0"}, ""))
+			must(l.CreateWebhook(ctx, ledger.OwnWork, tenant, &wire.Webhook{Url: "http://hooks.test/" + tenant, Secret: "whsec_c2VjcmV0"}, ""))
 			must(l.Submit(ctx, tenant, spec, ""))
 			time.Sleep(2 * time.Second)
 		}
@@ -136,7 +136,7 @@ func TestAWebhookGetsLaterEventsWhateverBecameOfOne(t *testing.T) {
 			defer func() { cancel(); tasks.Wait(); client.Settle() }()
 			tasks.Go(func() { _ = l.Run(ctx, client) })
 			term := must(l.Lead(ctx, "leader"))
-			must(l.CreateWebhook(ctx, "library", &wire.Webhook{Url: "http://hooks.test/", Secret: "whsec_c2VjcmV0"}, ""))
+			must(l.CreateWebhook(ctx, ledger.OwnWork, "library", &wire.Webhook{Url: "http://hooks.test/", Secret: "whsec_c2VjcmV0"}, ""))
 			spec := crawl.DefaultSpec()
 			spec.Seeds = []string{"http://a.test/"}
 			first := must(l.Submit(ctx, "library", spec, "")).ID
@@ -180,7 +180,7 @@ func TestRefusedEventsHoldUpOnlyTheirOwnCrawlsAndAreNotLost(t *testing.T) {
 		defer func() { cancel(); tasks.Wait(); client.Settle() }()
 		tasks.Go(func() { _ = l.Run(ctx, client) })
 		term := must(l.Lead(ctx, "leader"))
-		hook := must(l.CreateWebhook(ctx, "library", &wire.Webhook{Url: "http://hooks.test/", Secret: "whsec_c2VjcmV0"}, ""))
+		hook := must(l.CreateWebhook(ctx, ledger.OwnWork, "library", &wire.Webhook{Url: "http://hooks.test/", Secret: "whsec_c2VjcmV0"}, ""))
 
 		var mu sync.Mutex
 		refused, refusals, received := map[string]bool{}, 0, map[string]bool{} // by crawl
@@ -209,12 +209,12 @@ func TestRefusedEventsHoldUpOnlyTheirOwnCrawlsAndAreNotLost(t *testing.T) {
 		spec := crawl.DefaultSpec()
 		spec.Seeds = []string{"http://a.test/"}
 		runCrawl := func() string { // which makes two events
-			return must(l.Cancel(ctx, must(l.Submit(ctx, "library", spec, "")).ID)).ID
+			return must(l.Cancel(ctx, ledger.OwnWork, must(l.Submit(ctx, "library", spec, "")).ID)).ID
 		}
 		want := func(after time.Duration, crawls, pending int) {
 			t.Helper()
 			time.Sleep(after)
-			now := must(ledger.Read(ctx, l, func(s *rules.State) (ledger.Webhook, error) { return s.Webhooks.Get(hook.Id) }))
+			now := must(ledger.Read(ctx, l, ledger.Latest, func(s *rules.State) (ledger.Webhook, error) { return s.Webhooks.Get(hook.Id) }))
 			mu.Lock()
 			defer mu.Unlock()
 			if len(received) != crawls || now.Pending != pending || (now.Status.GetError() != "") != (pending > 0) || refusals > 100 {
@@ -244,13 +244,13 @@ func TestTheLedgerIsSearchedLessOftenTheMoreEventsAreSetAside(t *testing.T) {
 		defer func() { cancel(); tasks.Wait(); client.Settle() }()
 		tasks.Go(func() { _ = l.Run(ctx, client) })
 		term := must(l.Lead(ctx, "leader"))
-		must(l.CreateWebhook(ctx, "library", &wire.Webhook{Url: "http://hooks.test/", Secret: "whsec_c2VjcmV0"}, ""))
+		must(l.CreateWebhook(ctx, ledger.OwnWork, "library", &wire.Webhook{Url: "http://hooks.test/", Secret: "whsec_c2VjcmV0"}, ""))
 		spec := crawl.DefaultSpec()
 		spec.Seeds = []string{"http://a.test/"}
 		refused := must(l.Submit(ctx, "library", spec, "")).ID
 		for range 2000 {
-			must(l.Suspend(ctx, refused, ""))
-			must(l.Resume(ctx, refused, ""))
+			must(l.Suspend(ctx, ledger.OwnWork, refused, ""))
+			must(l.Resume(ctx, ledger.OwnWork, refused, ""))
 		}
 		received := make(chan time.Time, 2)
 		dialer := must(fetch.NewDialer(fetch.Config{Dial: func(context.Context, string, string) (net.Conn, error) {
@@ -274,7 +274,7 @@ func TestTheLedgerIsSearchedLessOftenTheMoreEventsAreSetAside(t *testing.T) {
 		time.Sleep(time.Second) // Events of one instant are in the order of their crawls' ids, which are random.
 		other := must(l.Submit(ctx, "library", spec, "")).ID
 		first := <-received
-		must(l.Cancel(ctx, other))
+		must(l.Cancel(ctx, ledger.OwnWork, other))
 		if apart := (<-received).Sub(first); apart < 200*time.Millisecond || apart > time.Second {
 			t.Errorf("two looks past 4,000 events were %v apart", apart)
 		}
@@ -323,7 +323,7 @@ func requestsAtASite(t *testing.T, text string) (early, all int64) {
 			})
 			return near, nil
 		}}))
-		must(l.CreateWebhook(ctx, "a", &wire.Webhook{Url: "http://bystander.test/", Secret: "whsec_c2VjcmV0"}, ""))
+		must(l.CreateWebhook(ctx, ledger.OwnWork, "a", &wire.Webhook{Url: "http://bystander.test/", Secret: "whsec_c2VjcmV0"}, ""))
 		spec := crawl.DefaultSpec()
 		spec.Seeds = []string{"http://a.test/"}
 		for range 100 {

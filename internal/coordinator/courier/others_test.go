@@ -42,7 +42,7 @@ func TestEventsWaitNeitherForOthersNorForTheLeaderNorForACrawlDelay(t *testing.T
 			defer func() { cancel(); tasks.Wait(); client.Settle() }()
 			tasks.Go(func() { _ = l.Run(ctx, client) })
 			term := must(l.Lead(ctx, "leader"))
-			must(l.CreateWebhook(ctx, "library", &wire.Webhook{Url: "http://hooks.test/", Secret: "whsec_c2VjcmV0"}, ""))
+			must(l.CreateWebhook(ctx, ledger.OwnWork, "library", &wire.Webhook{Url: "http://hooks.test/", Secret: "whsec_c2VjcmV0"}, ""))
 			spec, refused := crawl.DefaultSpec(), map[string]bool{}
 			spec.Seeds = []string{"http://a.test/"}
 			for i := range 30 {

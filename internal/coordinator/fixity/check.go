@@ -257,7 +257,7 @@ func (b *batch) repair(c ledger.Crawl, o archive.Object, doubt doubt, to, from *
 
 // needs is false if a crawl has been deleted or thinned since it was read, and has lost an object for good.
 func (b *batch) needs(ctx context.Context, c ledger.Crawl, object string) (bool, error) {
-	if err := b.Ledger.Sync(ctx); err != nil {
+	if err := b.Ledger.Sync(ctx, ledger.Latest); err != nil {
 		return true, err
 	}
 	mayBePruned := c.Record.GetSchedule() != "" && !ledger.Ask(b.Ledger, (*rules.Crawls).Has, c.ID) // Its mark may have retired.

@@ -59,7 +59,7 @@ func (r *replicator) restoreSome(ctx context.Context, id string, names []string)
 		})
 	}
 	if err = b.end(ctx, err); err == nil && b.found.Restored > 0 {
-		err = r.Ledger.Update(ctx, func(s *rules.State, t *rules.Tx) error { return s.Checks.AskToVerify(t, id, c.Record.Tenant) })
+		err = r.Ledger.Update(ctx, ledger.OwnWork, func(s *rules.State, t *rules.Tx) error { return s.Checks.AskToVerify(t, id, c.Record.Tenant) })
 	}
 	if err = errors.Join(err, r.replica.answers(ctx)); err != nil {
 		return err

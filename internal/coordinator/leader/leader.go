@@ -179,7 +179,7 @@ func (l *leader) ensureJoined(ctx context.Context, lease string) error {
 	if l.knows(lease) {
 		return nil
 	}
-	if err := l.ledger.Sync(ctx); err != nil {
+	if err := l.ledger.Sync(ctx, ledger.Latest); err != nil {
 		return err
 	}
 	records, _ := ledger.View2(l.ledger, (*rules.Workers).Leases)

@@ -98,7 +98,7 @@ func (r *request) showCollections() error {
 	var listed []fields
 	read := ledger.BeginRead(r.cfg.Ledger, rules.Shown{Subjects: []rules.Subject{{Topic: rules.TopicPublished}}})
 	for after := ""; ; {
-		some, err := ledger.Read(r.ctx, r.cfg.Ledger, func(s *rules.State) ([]ledger.Collection, error) {
+		some, err := ledger.Read(r.ctx, r.cfg.Ledger, r.consistency, func(s *rules.State) ([]ledger.Collection, error) {
 			return s.Collections.List("", after, collectionsListed), nil
 		})
 		if err = cmp.Or(err, r.cfg.Ledger.CheckContact(), read.Confirm(r.ctx, func() {}), r.account.pay(r.ctx, time.Duration(len(some))*listedCost)); err != nil {

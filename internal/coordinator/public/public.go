@@ -27,7 +27,6 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/ledger"
-	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/sys/lru"
 	"github.com/harborlight/fairshare/internal/sys/wait"
@@ -82,6 +81,7 @@ type request struct {
 	cut     context.CancelCauseFunc
 	account *account
 
+	consistency  ledger.Consistency
 	origin       Origin // of the links in the answer
 	tenant, name string
 	secret       string // of the replay link by which it comes, if any
@@ -97,8 +97,8 @@ type request struct {
 }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, in *http.Request) {
-	r := &request{Server: s, Request: in, origin: s.cfg.Origin, account: s.bounds.accountFor(in)}
-	r.ctx, r.cut = context.WithCancelCause(context.WithValue(kv.Polling(in.Context()), accountKey{}, r.account))
+	r := &request{Server: s, Request: in, consistency: ledger.Polling(), origin: s.cfg.Origin, account: s.bounds.accountFor(in)}
+	r.ctx, r.cut = context.WithCancelCause(context.WithValue(in.Context(), accountKey{}, r.account))
 	defer r.cut(nil)
 	r.reply = newReply(w, in)
 	defer r.account.leave()
@@ -154,7 +154,7 @@ func (r *request) serveLink(l link) (err error) {
 		return err
 	}
 	if r.secret != "" {
-		if r.hasToken, err = r.cfg.Links.isSignedIn(r.ctx, r.Request, r.secret); err != nil {
+		if r.hasToken, err = r.cfg.Links.isSignedIn(r.ctx, r.consistency, r.Request, r.secret); err != nil {
 			return err
 		}
 	}
@@ -212,9 +212,9 @@ func (r *request) published(ctx context.Context) (*wire.CollectionRecord, error)
 	if err := r.cfg.Ledger.CheckContact(); err != nil {
 		return nil, err
 	} else if r.secret != "" {
-		return r.cfg.Links.open(ctx, r.secret)
+		return r.cfg.Links.open(ctx, r.consistency, r.secret)
 	}
-	c, err := ledger.Read(ctx, r.cfg.Ledger, func(s *rules.State) (ledger.Collection, error) { return s.Collections.Get(r.tenant, r.name) })
+	c, err := ledger.Read(ctx, r.cfg.Ledger, r.consistency, func(s *rules.State) (ledger.Collection, error) { return s.Collections.Get(r.tenant, r.name) })
 	if access := c.Record.GetAccess(); errors.Is(err, ledger.ErrNotFound) || err == nil && access != api.AccessPublic && access != api.AccessUnlisted {
 		return nil, errNoSuchPage
 	}
@@ -232,9 +232,9 @@ func (s *Server) blocksOf(tenant string) *blockList {
 }
 
 func (r *request) openCaptures() *collection.Reader {
-	synced := syncedAtFirst()
+	consistency := r.consistency.SyncedAtFirst()
 	captures := collection.NewReader(r.index, func(ctx context.Context, damaged string) (*wire.CollectionManifest, error) {
-		return r.cfg.Ledger.LocateCollection(synced(ctx), r.collection, damaged)
+		return r.cfg.Ledger.LocateCollection(ctx, consistency(), r.collection, damaged)
 	}, r.archive, patience)
 	captures.Compute = func(ctx context.Context, work func()) error {
 		began := time.Now()
@@ -246,26 +246,15 @@ func (r *request) openCaptures() *collection.Reader {
 
 // archive finds only the crawls of the collection's tenant.
 func (r *request) archive(crawl string) archive.Source {
-	synced := syncedAtFirst()
+	consistency := r.consistency.SyncedAtFirst()
 	return func(ctx context.Context) (archive.Manifest, error) {
-		c, err := r.cfg.Catalog.Needed(synced(ctx), r.tenant, crawl)
+		c, err := r.cfg.Catalog.At(consistency()).Needed(ctx, r.tenant, crawl)
 		if err != nil {
 			return archive.Manifest{}, err
 		}
 		m := catalog.Manifest(c)
 		m.Damaged = r.cfg.Catalog.DamageReporter(crawl, r.cfg.Log)
 		return m, nil
-	}
-}
-
-// syncedAtFirst spares a source's first call its barrier, since the request has passed one.
-func syncedAtFirst() func(context.Context) context.Context {
-	var asked atomic.Bool
-	return func(ctx context.Context) context.Context {
-		if asked.Swap(true) {
-			return ctx
-		}
-		return kv.Synced(ctx)
 	}
 }
 

@@ -21,7 +21,6 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/ledger"
-	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -108,12 +107,12 @@ func (k ReplayLinks) Make(collection *wire.CollectionRecord, maker *wire.TokenRe
 }
 
 // open returns the collection of a link that is still valid.
-func (k ReplayLinks) open(ctx context.Context, secret string) (*wire.CollectionRecord, error) {
+func (k ReplayLinks) open(ctx context.Context, consistency ledger.Consistency, secret string) (*wire.CollectionRecord, error) {
 	c := claimOf(secret)
-	collection, err := ledger.Read(ctx, k.Ledger, func(s *rules.State) (ledger.Collection, error) { return s.Collections.Get(c.tenant, c.name) })
+	collection, err := ledger.Read(ctx, k.Ledger, consistency, func(s *rules.State) (ledger.Collection, error) { return s.Collections.Get(c.tenant, c.name) })
 	var maker *wire.TokenRecord
 	if err == nil && c.tokenID != byOperator {
-		maker, err = ledger.Read(kv.Synced(ctx), k.Ledger, func(s *rules.State) (*wire.TokenRecord, error) {
+		maker, err = ledger.Read(ctx, k.Ledger, consistency.Synced(), func(s *rules.State) (*wire.TokenRecord, error) {
 			return s.Accounts.Token(c.tenant, c.tokenID, time.Now())
 		})
 	}
@@ -129,7 +128,7 @@ func (k ReplayLinks) open(ctx context.Context, secret string) (*wire.CollectionR
 }
 
 // isSignedIn reports whether a request that has a valid link also has a token of its tenant, or the cookie of a browser that was signed in.
-func (k ReplayLinks) isSignedIn(ctx context.Context, in *http.Request, secret string) (bool, error) {
+func (k ReplayLinks) isSignedIn(ctx context.Context, consistency ledger.Consistency, in *http.Request, secret string) (bool, error) {
 	for _, cookie := range in.CookiesNamed(signInCookie) {
 		if equal(cookie.Value, k.mac("cookie", secret)) {
 			return true, nil
@@ -141,7 +140,7 @@ func (k ReplayLinks) isSignedIn(ctx context.Context, in *http.Request, secret st
 	} else if digest := sha256.Sum256([]byte(token)); hmac.Equal(digest[:], k.operatorsDigest()) {
 		return true, nil
 	}
-	found, err := k.Ledger.Authenticate(kv.Synced(ctx), token)
+	found, err := k.Ledger.Authenticate(ctx, consistency.Synced(), token)
 	if errors.Is(err, ledger.ErrNoToken) {
 		return false, nil
 	}

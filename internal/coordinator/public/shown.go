@@ -15,7 +15,6 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/ledger"
-	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -46,7 +45,7 @@ func (r *request) exists(c *collection.Capture) (bool, error) {
 
 // releasedEmbeds returns, as in a wire.Need, what the collection's released crawls need of a withheld one.
 func (r *request) releasedEmbeds(id string) ([]int64, error) {
-	reliers, err := r.cfg.Catalog.Reliers(r.ctx, id)
+	reliers, err := r.cfg.Catalog.At(r.consistency).Reliers(r.ctx, id)
 	if err != nil && !pack.IsDamage(err) {
 		return nil, err
 	}
@@ -56,7 +55,7 @@ func (r *request) releasedEmbeds(id string) ([]int64, error) {
 		if r.account.owed.Add(int64(rowCost)); !ledger.Ask(r.cfg.Ledger, (*rules.Accounts).IsReleased, relier) || ledger.Ask(r.cfg.Ledger, (*rules.Collections).IsUnlisted, relier) {
 			continue
 		}
-		c, err := r.cfg.Catalog.Needed(kv.Synced(r.ctx), r.tenant, relier)
+		c, err := r.cfg.Catalog.At(r.consistency.Synced()).Needed(r.ctx, r.tenant, relier)
 		if err != nil && !errors.Is(err, ledger.ErrNoCrawl) && !pack.IsDamage(err) {
 			return nil, err
 		} else if err != nil || c.Record.Collection != r.collection.GetId() || !crawl.State(c.Record.State).Ended() {
@@ -81,7 +80,7 @@ func (r *request) wasSignedIn(c *collection.Capture) (bool, error) {
 		return is, nil
 	}
 	id := strings.Clone(c.Crawl)
-	found, err := r.cfg.Catalog.Needed(kv.Synced(r.ctx), r.tenant, id)
+	found, err := r.cfg.Catalog.At(r.consistency.Synced()).Needed(r.ctx, r.tenant, id)
 	if errors.Is(err, ledger.ErrNoCrawl) || pack.IsDamage(err) { // Nothing of it can be served.
 		return true, nil
 	} else if err == nil {

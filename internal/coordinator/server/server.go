@@ -124,4 +124,6 @@ func (s *Server) Handler(metrics *prometheus.Registry) http.Handler {
 }
 
 // Confirm must follow each change that is made without HTTP, before the change is relied on. It returns nil once the store has the change.
-func (s *Server) Confirm(ctx context.Context) error { return s.router.Ledger.Confirm(ctx) }
+func (s *Server) Confirm(ctx context.Context) error {
+	return s.router.Ledger.Confirm(ctx, ledger.OwnWork)
+}

@@ -77,7 +77,7 @@ func (k *Keeper) bringBack(ctx context.Context, b rules.Batch) error {
 
 func (k *Keeper) sweepBacklogs(ctx context.Context) error {
 	old := batchName(time.Now().Add(-batchGrace))
-	named, err := ledger.Read(ctx, k.cfg.Ledger, func(s *rules.State) (map[string]bool, error) { return s.Webhooks.BatchObjects(), nil })
+	named, err := ledger.Read(ctx, k.cfg.Ledger, ledger.Latest, func(s *rules.State) (map[string]bool, error) { return s.Webhooks.BatchObjects(), nil })
 	if err = errors.Join(err, k.cfg.CheckStore(ctx), k.cfg.Term.AwaitBackup(ctx)); err != nil {
 		return err
 	}

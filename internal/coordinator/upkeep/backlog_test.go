@@ -44,13 +44,13 @@ func TestABacklogOfEventsComesBackFromTheStoreInOrderAndLeavesNothingThere(t *te
 		}
 
 		const events = 2601
-		hook, doomed := must(l.CreateWebhook(ctx, "library", new(wire.Webhook), "")), must(l.CreateWebhook(ctx, "library", new(wire.Webhook), ""))
+		hook, doomed := must(l.CreateWebhook(ctx, ledger.OwnWork, "library", new(wire.Webhook), "")), must(l.CreateWebhook(ctx, ledger.OwnWork, "library", new(wire.Webhook), ""))
 		spec := crawl.DefaultSpec()
 		spec.Seeds = []string{"http://a.test/"}
 		id := must(l.Submit(ctx, "library", spec, "")).ID
 		for range events / 2 {
-			must(l.Suspend(ctx, id, ""))
-			must(l.Resume(ctx, id, ""))
+			must(l.Suspend(ctx, ledger.OwnWork, id, ""))
+			must(l.Resume(ctx, ledger.OwnWork, id, ""))
 		}
 		awaitBatches(8) // four, and their twins
 		entries, _, err := client.Snapshot(ctx)
@@ -68,12 +68,12 @@ func TestABacklogOfEventsComesBackFromTheStoreInOrderAndLeavesNothingThere(t *te
 			_, next, _, err = term.Events(ctx, doomed.Id, id)
 			must(0, cmp.Or(err, ctx.Err()))
 		}
-		must(0, l.Update(ctx, func(s *rules.State, tx *rules.Tx) error {
+		must(0, l.Update(ctx, ledger.OwnWork, func(s *rules.State, tx *rules.Tx) error {
 			s.Webhooks.Delete(tx, doomed.Tenant, doomed.Id)
 			return nil
 		}))
 		for version := int64(0); version <= events; time.Sleep(time.Second) {
-			if pending := must(ledger.Read(ctx, l, func(s *rules.State) (ledger.Webhook, error) { return s.Webhooks.Get(hook.Id) })).Pending; pending != events+1-int(version) {
+			if pending := must(ledger.Read(ctx, l, ledger.Latest, func(s *rules.State) (ledger.Webhook, error) { return s.Webhooks.Get(hook.Id) })).Pending; pending != events+1-int(version) {
 				t.Fatalf("after %d events, %d are pending", version, pending)
 			}
 			_, next, _, err := term.Events(ctx, hook.Id)

@@ -35,13 +35,13 @@ func (w *world) restOn(c catalog.Catalog, tenant, base string) (string, error) {
 	}
 	made, err := c.Ledger.Submit(w.ctx, tenant, spec, "")
 	if err == nil {
-		_, err = c.Ledger.Cancel(w.ctx, made.ID)
+		_, err = c.Ledger.Cancel(w.ctx, ledger.OwnWork, made.ID)
 	}
 	return made.ID, err
 }
 
 func (w *world) delete(c catalog.Catalog, id string) error {
-	return c.Delete(w.ctx, must(w.catalog.Crawl(w.ctx, id)))
+	return c.Delete(w.ctx, ledger.OwnWork, must(w.catalog.Crawl(w.ctx, id)))
 }
 
 // A chain is crawls of one site, as their user knows them.
@@ -178,7 +178,7 @@ func (c *chain) check(settled bool) {
 	if listed := c.listAll(ledger.Query{Limit: 5}); !slices.Equal(slices.Sorted(slices.Values(listed)), c.visible) {
 		c.Fatalf("the list has %v, want %v", listed, c.visible)
 	}
-	if charged := must(ledger.Read(c.ctx, c.ledger, func(s *rules.State) (ledger.Tenant, error) { return s.Accounts.Tenant("library") })).Bytes; settled && charged != bytes {
+	if charged := must(ledger.Read(c.ctx, c.ledger, ledger.Latest, func(s *rules.State) (ledger.Tenant, error) { return s.Accounts.Tenant("library") })).Bytes; settled && charged != bytes {
 		c.Errorf("the tenant is charged %d bytes for %d", charged, bytes)
 	}
 }
@@ -291,7 +291,7 @@ func TestADependentThatRacesWithADeletionHasItsOriginalOrIsRefused(t *testing.T)
 			original := w.recordsOf(base)[0]
 			var refusal error
 			var both sync.WaitGroup
-			both.Go(func() { time.Sleep(w.upTo(50 * time.Millisecond)); check(other.Delete(w.ctx, doomed)) })
+			both.Go(func() { time.Sleep(w.upTo(50 * time.Millisecond)); check(other.Delete(w.ctx, ledger.OwnWork, doomed)) })
 			both.Go(func() {
 				time.Sleep(w.upTo(100 * time.Millisecond))
 				var made ledger.Crawl

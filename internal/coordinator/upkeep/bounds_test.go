@@ -18,7 +18,7 @@ import (
 func TestAnEndedCrawlShowsTheSettingsWithWhichItEndedWhereverItsRecordIs(t *testing.T) {
 	simulate(t, 1, upkeep.Policy{KeepEnded: time.Minute}, func(w *world) {
 		bound := func(delayMS int64, mayIgnore bool) {
-			check(w.ledger.Update(w.ctx, func(s *rules.State, tx *rules.Tx) error {
+			check(w.ledger.Update(w.ctx, ledger.OwnWork, func(s *rules.State, tx *rules.Tx) error {
 				return s.Accounts.SetLimits(tx, "library", func(*wire.TenantLimits) *wire.TenantLimits {
 					return &wire.TenantLimits{MinDelayMs: &delayMS, MayIgnoreRobots: mayIgnore}
 				})
@@ -39,17 +39,17 @@ func TestAnEndedCrawlShowsTheSettingsWithWhichItEndedWhereverItsRecordIs(t *test
 			if tightened {
 				bound(500, false)
 			}
-			want[h.id] = must(w.ledger.Crawl(w.ctx, h.id)).Spec
+			want[h.id] = must(w.ledger.Crawl(w.ctx, ledger.Latest, h.id)).Spec
 			if cancelled {
-				must(w.ledger.Cancel(w.ctx, h.id))
+				must(w.ledger.Cancel(w.ctx, ledger.OwnWork, h.id))
 			} else {
-				h.tamper = func(c *wire.Commit) { c.Version = must(w.ledger.Crawl(w.ctx, h.id)).Version } // with the tenant's
+				h.tamper = func(c *wire.Commit) { c.Version = must(w.ledger.Crawl(w.ctx, ledger.Latest, h.id)).Version } // with the tenant's
 				h.commit(0, wire.Ending_FINISH)
 			}
 		}
 		compare := func(where string, r *reader, wantErr error) {
 			for id, spec := range want {
-				if _, err := r.Ledger.Crawl(w.ctx, id); !errors.Is(err, wantErr) {
+				if _, err := r.Ledger.Crawl(w.ctx, ledger.Latest, id); !errors.Is(err, wantErr) {
 					w.Fatalf("%s is not %s: %v", id, where, err)
 				}
 				if got := must(r.Crawl(w.ctx, id)).Spec; !reflect.DeepEqual(got, spec) {

@@ -29,7 +29,7 @@ func BenchmarkEndedCrawls(b *testing.B) {
 				l := ledger.New(ledger.Config{MaxRunning: crawls, Retirements: cache, Log: slog.New(slog.DiscardHandler)})
 				done := make(chan error)
 				go func() { done <- l.Run(ctx, kv.Client(0)) }()
-				check(l.Sync(ctx))
+				check(l.Sync(ctx, ledger.Latest))
 				return l, func() { cancel(); <-done }
 			}
 			cache := catalog.NewCache(1 << 30)
@@ -50,7 +50,7 @@ func BenchmarkEndedCrawls(b *testing.B) {
 				}
 			}
 			b.ReportMetric(milliseconds(func() {
-				must(ledger.Read(b.Context(), l, func(s *rules.State) ([]*wire.RetiredCrawl, error) {
+				must(ledger.Read(b.Context(), l, ledger.Latest, func(s *rules.State) ([]*wire.RetiredCrawl, error) {
 					return s.Catalog.Retirable(time.Now(), rules.Retention{Age: time.Hour, Crawls: keep}, 1024), nil
 				}))
 			}), "scan-ms")

@@ -38,7 +38,7 @@ func (w *world) startReader(cacheBytes int64) *reader {
 	cache := catalog.NewCache(cacheBytes)
 	r.Catalog = catalog.Catalog{Ledger: ledger.New(ledger.Config{Retirements: cache, Log: slog.New(slog.DiscardHandler)}), Cache: cache, Store: r.view}
 	w.tasks.Go(func() { _ = r.Ledger.Run(ctx, r.kv) })
-	check(r.Ledger.Sync(ctx))
+	check(r.Ledger.Sync(ctx, ledger.Latest))
 	return r
 }
 
@@ -102,7 +102,7 @@ func (m *model) step(w *world) {
 	}
 	switch c := (*m)[w.intN(1+w.intN(len(*m)))]; {
 	case c.state == crawl.Running && w.intN(3) == 0:
-		must(w.ledger.Cancel(w.ctx, c.id))
+		must(w.ledger.Cancel(w.ctx, ledger.OwnWork, c.id))
 		c.state = crawl.Cancelled
 	case c.state == crawl.Running:
 		if c.warned = w.intN(3) == 0; c.warned {
@@ -111,7 +111,7 @@ func (m *model) step(w *world) {
 		c.commit(0, wire.Ending_FINISH)
 		c.state = crawl.Finished
 	case !c.deleted && w.intN(3) == 0:
-		check(w.catalog.Delete(w.ctx, must(w.catalog.Crawl(w.ctx, c.id))))
+		check(w.catalog.Delete(w.ctx, ledger.OwnWork, must(w.catalog.Crawl(w.ctx, c.id))))
 		c.deleted = true
 	}
 }
@@ -223,7 +223,7 @@ func TestPageOfLargeRecordsEndsByItsBytes(t *testing.T) {
 		for range 12 {
 			time.Sleep(time.Second)
 			id := must(w.ledger.Submit(w.ctx, "library", spec, "")).ID
-			must(w.ledger.Cancel(w.ctx, id))
+			must(w.ledger.Cancel(w.ctx, ledger.OwnWork, id))
 			time.Sleep(time.Second)
 			want = slices.Insert(want, 0, w.finish("library", "").id, id)
 		}

@@ -22,7 +22,7 @@ import (
 // It returns the span, and a function that restores it.
 func (h *holder) damageNextSpan(harm func(*wire.Ref)) (span *wire.Span, restore func()) {
 	h.commit(0, wire.Ending_KEEP)
-	log := must(pack.ReadLog(h.ctx, h.store, must(h.ledger.Crawl(h.ctx, h.id)).Head.Position))
+	log := must(pack.ReadLog(h.ctx, h.store, must(h.ledger.Crawl(h.ctx, ledger.Latest, h.id)).Head.Position))
 	span = log.Entries[len(log.Entries)-1].Spans[len(log.Entries[len(log.Entries)-1].Spans)-1]
 	for range 4 { // by then there has been a checkpoint
 		h.commit(0, wire.Ending_KEEP)
@@ -44,13 +44,13 @@ func TestSealingPassesOverDamageAndReturnsToItOnceItIsRestored(t *testing.T) {
 		for range 600 {
 			h.commit(time.Second, wire.Ending_KEEP)
 		}
-		if head := must(w.ledger.Crawl(w.ctx, h.id)).Head; head.Position.Spans-head.SealedSpans > 100 {
+		if head := must(w.ledger.Crawl(w.ctx, ledger.Latest, h.id)).Head; head.Position.Spans-head.SealedSpans > 100 {
 			w.Fatalf("sealing is stuck at span %d of %d", head.SealedSpans, head.Position.Spans)
 		}
 
 		h.commit(0, wire.Ending_FINISH)
 		time.Sleep(time.Hour)
-		c := must(w.ledger.Crawl(w.ctx, h.id)) // it must not have retired
+		c := must(w.ledger.Crawl(w.ctx, ledger.Latest, h.id)) // it must not have retired
 		sealed := int64(0)
 		for _, file := range c.Files {
 			sealed += file.Length
@@ -72,7 +72,7 @@ func TestSealingPassesOverDamageAndReturnsToItOnceItIsRestored(t *testing.T) {
 		}
 		time.Sleep(10 * time.Minute)
 		packs, _ := w.objects(pack.Prefix)
-		if _, inLedger := w.ledger.Crawl(w.ctx, h.id); h.audit(0) != nil || len(packs) > 0 || inLedger == nil {
+		if _, inLedger := w.ledger.Crawl(w.ctx, ledger.Latest, h.id); h.audit(0) != nil || len(packs) > 0 || inLedger == nil {
 			w.Errorf("want it sealed and retired; audit: %v; packs: %v", h.audit(0), packs)
 		}
 	})
@@ -89,7 +89,7 @@ func TestAnObjectIsNamedForAsLongAsAnyIsDamaged(t *testing.T) {
 		}
 		last, _ := h.damageNextSpan(corrupt)
 		h.commit(0, wire.Ending_FINISH)
-		gaps := func() []*wire.Gap { return must(w.ledger.Crawl(w.ctx, h.id)).Head.Gaps }
+		gaps := func() []*wire.Gap { return must(w.ledger.Crawl(w.ctx, ledger.Latest, h.id)).Head.Gaps }
 		await := func(n int) {
 			for began := time.Now(); len(gaps()) != n; time.Sleep(time.Minute) {
 				if time.Since(began) > 24*time.Hour {
@@ -174,7 +174,7 @@ func TestACrawlWithoutAReadableRecordIsKnownAsDamagedAndCanBeDeleted(t *testing.
 					w.Errorf("lost: %t: the list of tenant %q has %v as damaged", lost, tenant, got)
 				}
 			}
-			check(w.catalog.DeleteDamaged(w.ctx, h.id, []string{"neighbour", "library"}, false))
+			check(w.catalog.DeleteDamaged(w.ctx, ledger.OwnWork, h.id, []string{"neighbour", "library"}, false))
 			time.Sleep(2 * time.Hour)
 			files, _ := w.objects("warc/")
 			if _, err := w.catalog.CrawlOf(w.ctx, "library", h.id); !errors.Is(err, ledger.ErrNoCrawl) || len(files)+len(w.unreadable("library")) > 0 || ledger.View(w.ledger, (*rules.Storage).SealedBytes) != 0 {

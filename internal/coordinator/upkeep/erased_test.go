@@ -25,7 +25,7 @@ func (v *vault) startWatch() *holder {
 
 // finishMender makes a run that has taken up what an earlier one left undone, and so may have fetched embeds for that.
 func (v *vault) finishMender() string {
-	must(v.ledger.CreateCollection(v.ctx, &wire.CollectionRecord{Tenant: "library", Name: "news"}, ""))
+	must(v.ledger.CreateCollection(v.ctx, ledger.OwnWork, &wire.CollectionRecord{Tenant: "library", Name: "news"}, ""))
 	first := v.startWatch()
 	first.commit(0, wire.Ending_FINISH)
 	mender := v.startWatch()

@@ -108,7 +108,7 @@ func (r *returnCheck) step(ctx context.Context) (failure error) {
 			continue
 		}
 		if waiting[c.collection] = true; !c.asked {
-			err := r.Ledger.Update(ctx, func(s *rules.State, t *rules.Tx) error { return s.Checks.AskToVerify(t, id, c.tenant) })
+			err := r.Ledger.Update(ctx, ledger.OwnWork, func(s *rules.State, t *rules.Tx) error { return s.Checks.AskToVerify(t, id, c.tenant) })
 			c.asked, failure = err == nil, cmp.Or(failure, err)
 		}
 	}

@@ -38,7 +38,7 @@ func TestAFullReplicaRestoresARecordThatHasChangedSinceItsCopy(t *testing.T) {
 		v.lead()
 		h := v.ofEveryKind("library")
 		v.loseSegmentsAfter(func() {
-			check(v.catalog.Relabel(v.ctx, must(v.catalog.Crawl(v.ctx, h.id)), "", func(spec *crawl.Spec) error { spec.Name = "renamed"; return nil }))
+			check(v.catalog.Relabel(v.ctx, ledger.OwnWork, must(v.catalog.Crawl(v.ctx, h.id)), "", func(spec *crawl.Spec) error { spec.Name = "renamed"; return nil }))
 		})
 		v.until("it is back under its new name", func() bool {
 			v.forget()
@@ -116,7 +116,7 @@ func TestARecordThatIsMadeAgainHasTheLatestMetadata(t *testing.T) {
 			v.lead()
 			id := v.ofEveryKind("library").id
 			describe := func(m crawl.Metadata) {
-				check(v.catalog.Relabel(v.ctx, must(v.catalog.Crawl(v.ctx, id)), "", func(spec *crawl.Spec) error { spec.Metadata = m; return nil }))
+				check(v.catalog.Relabel(v.ctx, ledger.OwnWork, must(v.catalog.Crawl(v.ctx, id)), "", func(spec *crawl.Spec) error { spec.Metadata = m; return nil }))
 			}
 			describe(crawl.Metadata{"rights": "open"})
 			v.loseSegmentsAfter(func() { describe(latest) })

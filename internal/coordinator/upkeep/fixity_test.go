@@ -77,7 +77,7 @@ func (v *vault) retired(h *holder) *holder {
 // ofEveryKind makes a crawl with a volume of four files: three share an extent, and one is whole.
 func (v *vault) ofEveryKind(tenant string) *holder {
 	h := v.submit(tenant, "")
-	c, name := must(v.ledger.Crawl(v.ctx, h.id)), v.newName()
+	c, name := must(v.ledger.Crawl(v.ctx, ledger.Latest, h.id)), v.newName()
 	generation := pack.Generation(name)
 	extent, log := pack.NewWriter(pack.ExtentName(h.id, generation, "shared")), pack.NewWriter(name)
 	var spans []*wire.Span
@@ -121,7 +121,7 @@ func (v *vault) awaitReplica() map[string][]byte {
 }
 
 func (v *vault) verify(id, tenant string) *wire.Findings {
-	check(v.ledger.Update(v.ctx, func(s *rules.State, t *rules.Tx) error { return s.Checks.AskToVerify(t, id, tenant) }))
+	check(v.ledger.Update(v.ctx, ledger.OwnWork, func(s *rules.State, t *rules.Tx) error { return s.Checks.AskToVerify(t, id, tenant) }))
 	v.until("a check has ended", func() bool {
 		return !ledger.Ask(v.ledger, (*rules.Checks).Fixity, id).Verifying
 	})
@@ -204,7 +204,7 @@ func TestThePatrolReadsEveryObjectOnceInEachPeriodWhoeverLeads(t *testing.T) {
 		ids := []string{v.ofEveryKind("library").id, v.ofEveryKind("museum").id}
 		running := v.submit("library", "")
 		running.commit(0, wire.Ending_KEEP)
-		v.until("a running crawl has a file", func() bool { return len(must(v.ledger.Crawl(v.ctx, running.id)).Files) > 0 })
+		v.until("a running crawl has a file", func() bool { return len(must(v.ledger.Crawl(v.ctx, ledger.Latest, running.id)).Files) > 0 })
 		names := slices.Sorted(maps.Keys(v.contents(v.store)))
 		var mu sync.Mutex
 		var badSector string
@@ -314,7 +314,7 @@ func TestARestoreThatLandsLateBringsNothingBackAndDelaysNoOtherTenant(t *testing
 				return storetest.Fault{}
 			})
 			check(v.store.Delete(v.ctx, file.Object))
-			check(v.ledger.Update(v.ctx, func(s *rules.State, tx *rules.Tx) error { return s.Checks.AskToVerify(tx, h.id, "library") }))
+			check(v.ledger.Update(v.ctx, ledger.OwnWork, func(s *rules.State, tx *rules.Tx) error { return s.Checks.AskToVerify(tx, h.id, "library") }))
 			v.until("the restore is on its way", sent.Load)
 			v.verify(other.id, "museum")
 

@@ -114,7 +114,7 @@ func TestGarbageStaysFlatOnAStoreThatListsMoreSlowlyThanItFills(t *testing.T) {
 		}
 		running.Wait()
 		held := map[string][]string{}
-		all, _, err := w.ledger.Crawls(w.ctx, ledger.Query{Limit: 10 * workers})
+		all, _, err := w.ledger.Crawls(w.ctx, ledger.Latest, ledger.Query{Limit: 10 * workers})
 		for _, c := range all {
 			held[c.Head.Holder] = append(held[c.Head.Holder], c.ID)
 		}

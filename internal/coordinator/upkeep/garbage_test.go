@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
+	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/store/storetest"
@@ -72,7 +73,7 @@ func TestGarbageThatCommitsHaveNamedNeedsNoListingAndIdleCrawlsCostNothing(t *te
 			h.commit(time.Second, wire.Ending_KEEP)
 		}
 		time.Sleep(3 * time.Minute)
-		head := must(w.ledger.Crawl(w.ctx, h.id)).Head
+		head := must(w.ledger.Crawl(w.ctx, ledger.Latest, h.id)).Head
 		want := slices.Concat(idle, must(pack.ReadLog(w.ctx, w.store, head.Position)).Objects(head))
 		if left, _ := w.objects(pack.Prefix); !slices.Equal(left, slices.Compact(slices.Sorted(slices.Values(want)))) {
 			w.Errorf("while it runs, the store has %d objects", len(left))
@@ -102,7 +103,7 @@ func TestAnObjectThatOneCrawlLetsGoOfStaysForAnotherWhoseLogCannotBeRead(t *test
 			h := w.submit("library", "")
 			h.tamper = func(c *wire.Commit) { test.tamper(c.Position) }
 			h.commit(0, wire.Ending_KEEP)
-			log := must(w.ledger.Crawl(w.ctx, h.id)).Head.Position.Log[0].Object
+			log := must(w.ledger.Crawl(w.ctx, ledger.Latest, h.id)).Head.Position.Log[0].Object
 			w.shaky.SetHook(func(call storetest.Call) (fault storetest.Fault) {
 				if call.Op == storetest.Get && call.Name == log {
 					fault.Err = storetest.ErrInjected

@@ -96,7 +96,7 @@ func inhabit(t *testing.T, seed uint64, policy upkeep.Policy, data *ledgertest.C
 func (w *world) startLedger(ctx context.Context, data kv.KV, cache *catalog.Cache) *ledger.Ledger {
 	l := ledger.New(ledger.Config{MaxRunning: 1 << 20, Retirements: cache, Log: slog.New(slog.DiscardHandler)})
 	w.tasks.Go(func() { _ = l.Run(ctx, data) })
-	check(l.Sync(w.ctx))
+	check(l.Sync(w.ctx, ledger.Latest))
 	return l
 }
 
@@ -163,7 +163,7 @@ func (w *world) runJob(sealer archive.Sealer, job *wire.Job) error {
 	if err != nil {
 		return err
 	}
-	return w.ledger.Update(w.ctx, func(s *rules.State, t *rules.Tx) error {
+	return w.ledger.Update(w.ctx, ledger.OwnWork, func(s *rules.State, t *rules.Tx) error {
 		s.Storage.Settle(t, request)
 		return nil
 	})
@@ -205,7 +205,7 @@ func (h *holder) records(start, length int64) []byte {
 
 // commit adds a span, and an object of the frontier, and takes a while over it.
 func (h *holder) commit(delay time.Duration, ending wire.Ending) {
-	c := must(h.ledger.Crawl(h.ctx, h.id))
+	c := must(h.ledger.Crawl(h.ctx, ledger.Latest, h.id))
 	old, name, table := c.Head.Position, h.newName(), h.newName()
 	if h.shared {
 		table = pack.Name(pack.Generation(table), "shared")

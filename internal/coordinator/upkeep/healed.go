@@ -46,7 +46,7 @@ func (k *Keeper) mayNeed(ctx context.Context, id string, place *wire.Ref) bool {
 	if !strings.HasPrefix(place.Object, pack.Prefix) {
 		return true
 	}
-	c, err := k.cfg.Ledger.Crawl(ctx, id)
+	c, err := k.cfg.Ledger.Crawl(ctx, ledger.Latest, id)
 	if err != nil {
 		return !errors.Is(err, ledger.ErrNoCrawl)
 	}

@@ -19,7 +19,7 @@ func TestARetiredCrawlIsKnownAsDamagedUntilItIsRestoredOrDeleted(t *testing.T) {
 		h := w.submit("library", "")
 		h.commit(0, wire.Ending_FINISH)
 		time.Sleep(time.Minute)
-		if _, err := w.ledger.Crawl(w.ctx, h.id); !errors.Is(err, ledger.ErrRetired) {
+		if _, err := w.ledger.Crawl(w.ctx, ledger.Latest, h.id); !errors.Is(err, ledger.ErrRetired) {
 			w.Fatalf("it has not retired: %v", err)
 		}
 		c := must(w.catalog.Crawl(w.ctx, h.id))
@@ -42,7 +42,7 @@ func TestARetiredCrawlIsKnownAsDamagedUntilItIsRestoredOrDeleted(t *testing.T) {
 			wantPlaces("once it is restored", 0)
 		}
 		check(w.ledger.NoteDamage(w.ctx, h.id, header))
-		check(w.catalog.Delete(w.ctx, c))
+		check(w.catalog.Delete(w.ctx, ledger.OwnWork, c))
 		check(w.ledger.NoteDamage(w.ctx, h.id, header))
 		wantPlaces("once it is deleted", 0)
 	})
@@ -59,7 +59,7 @@ func TestSpansOnShelvesKeepTheirPacksAndHeal(t *testing.T) {
 		}
 		h.commit(0, wire.Ending_FINISH)
 		time.Sleep(5 * time.Minute)
-		head := must(w.ledger.Crawl(w.ctx, h.id)).Head
+		head := must(w.ledger.Crawl(w.ctx, ledger.Latest, h.id)).Head
 		log := must(pack.ReadLog(w.ctx, w.store, head.Position))
 		if packs, _ := w.objects(pack.Prefix); len(log.Shelves(head)) != 1 || len(log.Unsealed(head)) > 0 || !slices.Contains(packs, span.Ref.Object) {
 			w.Fatalf("want the span only on a shelf, and its pack kept: %v, %v", log.Shelves(head), packs)

@@ -16,7 +16,6 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/ledger"
-	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -228,7 +227,7 @@ func (x *indexer) merger(ctx context.Context) (_ context.Context, _ collection.M
 		Store: x.cfg.Store, Index: x.index,
 		Archives: func(id string) archive.Source {
 			return func(ctx context.Context) (archive.Manifest, error) {
-				c, err := x.catalog.Needed(kv.Synced(ctx), "", id)
+				c, err := x.catalog.At(ledger.Latest.Synced()).Needed(ctx, "", id)
 				return catalog.Manifest(c), err
 			}
 		},

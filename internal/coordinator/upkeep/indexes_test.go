@@ -46,11 +46,11 @@ func (w *world) library(tenant string, collections ...string) *library {
 }
 
 func (l *library) create(name string) {
-	must(l.ledger.CreateCollection(l.ctx, &wire.CollectionRecord{Tenant: l.tenant, Name: name}, ""))
+	must(l.ledger.CreateCollection(l.ctx, ledger.OwnWork, &wire.CollectionRecord{Tenant: l.tenant, Name: name}, ""))
 }
 
 func (l *library) collection(name string) ledger.Collection {
-	return must(ledger.Read(l.ctx, l.ledger, func(s *rules.State) (ledger.Collection, error) { return s.Collections.Get(l.tenant, name) }))
+	return must(ledger.Read(l.ctx, l.ledger, ledger.Latest, func(s *rules.State) (ledger.Collection, error) { return s.Collections.Get(l.tenant, name) }))
 }
 
 // crawl saves a byte for each of some pages. Crawls have many of their URLs in common.
@@ -74,14 +74,14 @@ func (l *library) crawl(name string, pages int, ending wire.Ending) string {
 	commit := &wire.Commit{Crawl: c.ID, Token: c.Head.Token, Version: c.Record.Version, Position: position, Generation: generation, Ending: ending}
 	must(l.ledger.Commit(l.ctx, &wire.CommitRequest{Lease: lease, Commits: []*wire.Commit{commit}}))
 	if ending == wire.Ending_KEEP {
-		must(l.ledger.Cancel(l.ctx, c.ID))
+		must(l.ledger.Cancel(l.ctx, ledger.OwnWork, c.ID))
 	}
 	l.in[c.ID] = name
 	return c.ID
 }
 
 func (l *library) move(id, to string) {
-	check(l.catalog.Relabel(l.ctx, must(l.catalog.Crawl(l.ctx, id)), "", func(spec *crawl.Spec) error {
+	check(l.catalog.Relabel(l.ctx, ledger.OwnWork, must(l.catalog.Crawl(l.ctx, id)), "", func(spec *crawl.Spec) error {
 		spec.Collection, spec.Name = to, "in-"+to
 		return nil
 	}))
@@ -89,14 +89,14 @@ func (l *library) move(id, to string) {
 }
 
 func (l *library) remove(id string) {
-	check(l.catalog.Delete(l.ctx, must(l.catalog.Crawl(l.ctx, id))))
+	check(l.catalog.Delete(l.ctx, ledger.OwnWork, must(l.catalog.Crawl(l.ctx, id))))
 	delete(l.in, id)
 }
 
 func (l *library) reader(name string) *collection.Reader {
 	record := l.collection(name).Record
 	locate := func(ctx context.Context, damaged string) (*wire.CollectionManifest, error) {
-		return l.ledger.LocateCollection(ctx, record, damaged)
+		return l.ledger.LocateCollection(ctx, ledger.Latest, record, damaged)
 	}
 	return collection.NewReader(l.indexes, locate, func(id string) archive.Source { return (&holder{world: l.world, id: id}).manifest }, 0)
 }
@@ -169,7 +169,7 @@ func (l *library) act(names []string) {
 		l.elect()
 	default:
 		doomed := l.collection(name).Record
-		check(l.ledger.Update(l.ctx, func(s *rules.State, t *rules.Tx) error { return s.Collections.Delete(t, doomed) }))
+		check(l.ledger.Update(l.ctx, ledger.OwnWork, func(s *rules.State, t *rules.Tx) error { return s.Collections.Delete(t, doomed) }))
 		for _, id := range ids {
 			l.in[id] = strings.TrimPrefix(l.in[id], name)
 		}
@@ -213,7 +213,7 @@ func TestACollectionHasTheCapturesOfItsCrawlsAfterEveryChangeAndLeavesNoGarbage(
 			})
 			check(cmp.Or(l.audit("news"), l.audit("votes")))
 			doomed := l.collection("news").Record
-			check(w.ledger.Update(w.ctx, func(s *rules.State, tx *rules.Tx) error { return s.Collections.Delete(tx, doomed) }))
+			check(w.ledger.Update(w.ctx, ledger.OwnWork, func(s *rules.State, tx *rules.Tx) error { return s.Collections.Delete(tx, doomed) }))
 			for id := range l.in {
 				l.remove(id)
 			}
@@ -313,7 +313,7 @@ func TestARetiredCrawlThatIsMovedAndDeletedAtOnceIsInNoCollection(t *testing.T) 
 		l.await("the catalog has its labels", func() bool {
 			return len(ledger.Ask(w.ledger, (*rules.Collections).Labels, "")) == 0
 		})
-		check(w.catalog.Delete(w.ctx, stale))
+		check(w.catalog.Delete(w.ctx, ledger.OwnWork, stale))
 		delete(l.in, id)
 		check(cmp.Or(l.audit("news"), l.audit("votes")))
 	})

@@ -99,7 +99,7 @@ func (j *jobs) failedLately(crawl string) bool {
 // plan looks at the ledger, gives out jobs, and drops the logs that nothing needs any more.
 func (j *jobs) plan(ctx context.Context) error {
 	began := time.Now()
-	roots, err := ledger.Read(ctx, j.cfg.Ledger, func(s *rules.State) ([]ledger.Root, error) { return s.Storage.Roots(), nil })
+	roots, err := ledger.Read(ctx, j.cfg.Ledger, ledger.Latest, func(s *rules.State) ([]ledger.Root, error) { return s.Storage.Roots(), nil })
 	if err != nil {
 		return err
 	}

@@ -98,7 +98,7 @@ func (e *examiner) examineAll(ctx context.Context, kept ledger.Kept, tenant stri
 			decided[id] = true
 		}
 		if isDamage(err) {
-			err = errors.Join(err, e.cfg.Ledger.Update(ctx, func(s *rules.State, t *rules.Tx) error { s.Catalog.SetUnreadable(t, id, true); return nil }))
+			err = errors.Join(err, e.cfg.Ledger.Update(ctx, ledger.OwnWork, func(s *rules.State, t *rules.Tx) error { s.Catalog.SetUnreadable(t, id, true); return nil }))
 		}
 		e.note(ctx, id, err)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
+	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/store/storetest"
@@ -20,7 +21,7 @@ func TestAFileThatLandsLongAfterItsCrawlWasDeletedIsDeleted(t *testing.T) {
 	simulate(t, 1, upkeep.Policy{KeepEnded: time.Second, CollectEvery: time.Hour}, func(w *world) {
 		h := w.finish("library", "")
 		time.Sleep(time.Minute)
-		check(w.catalog.Delete(w.ctx, must(w.catalog.Crawl(w.ctx, h.id))))
+		check(w.catalog.Delete(w.ctx, ledger.OwnWork, must(w.catalog.Crawl(w.ctx, h.id))))
 		time.Sleep(2 * time.Hour)
 		if left, _ := w.objects(archive.Prefix); len(left) > 0 {
 			w.Fatalf("the deletion has left %v", left)
@@ -46,7 +47,7 @@ func TestAFileThatLandsJustAfterItsCrawlWasDeletedGoesWithinAMinute(t *testing.T
 		}
 		h := w.finish("library", "")
 		awaitFiles(true)
-		check(w.catalog.Delete(w.ctx, must(w.catalog.Crawl(w.ctx, h.id))))
+		check(w.catalog.Delete(w.ctx, ledger.OwnWork, must(w.catalog.Crawl(w.ctx, h.id))))
 		awaitFiles(false)
 		check(store.Write(w.ctx, w.store, archive.Folder(h.id)+h.id+"-000000000000000-late.warc.gz", nil))
 		awaitFiles(false)
@@ -81,10 +82,10 @@ func TestAnUnreadableLogKeepsNoPackOfAnotherCrawl(t *testing.T) {
 		for range 3 {
 			h.commit(0, wire.Ending_KEEP)
 		}
-		piece := must(w.ledger.Crawl(w.ctx, h.id)).Head.Position.Log[0]
+		piece := must(w.ledger.Crawl(w.ctx, ledger.Latest, h.id)).Head.Position.Log[0]
 		w.store.Corrupt(piece.Object, piece.Offset)
 		own, _ := w.objects(pack.Prefix)
-		for _, event := range []func(){func() { w.finish("neighbour", "") }, func() { must(w.ledger.Cancel(w.ctx, h.id)) }, w.elect} {
+		for _, event := range []func(){func() { w.finish("neighbour", "") }, func() { must(w.ledger.Cancel(w.ctx, ledger.OwnWork, h.id)) }, w.elect} {
 			event()
 			check(store.Write(w.ctx, w.store, pack.Name(pack.Generation(piece.Object), "garbage"), nil))
 			time.Sleep(10 * time.Minute)

@@ -74,7 +74,7 @@ func (w *world) asOlderRelease(format int, headers crawl.Headers) {
 		}
 	}
 	_, _, err := w.client.Apply(w.ctx, []kv.Txn{undo})
-	check(errors.Join(err, w.ledger.Sync(w.ctx)))
+	check(errors.Join(err, w.ledger.Sync(w.ctx, ledger.Latest)))
 	w.forget()
 }
 
@@ -109,7 +109,7 @@ func TestAnOlderCatalogGivesRightAnswersWhileLeadersThatFailMoveIt(t *testing.T)
 			var holders []*holder
 			for _, c := range m {
 				if c.state == crawl.Running {
-					must(w.ledger.Cancel(w.ctx, c.id))
+					must(w.ledger.Cancel(w.ctx, ledger.OwnWork, c.id))
 					c.state = crawl.Cancelled
 				}
 			}
@@ -214,7 +214,7 @@ func TestAnOlderReleasesCrawlWhoseRecordIsMissingIsNamedUntilItIsRestoredOrDelet
 			if w.catalog.CheckRescuable(w.ctx, id) == nil {
 				w.Error("a crawl without an entry is taken to need no other")
 			}
-			check(w.catalog.DeleteDamaged(w.ctx, id, []string{"library", "neighbour", "museum"}, false))
+			check(w.catalog.DeleteDamaged(w.ctx, ledger.OwnWork, id, []string{"library", "neighbour", "museum"}, false))
 		}
 		time.Sleep(2 * time.Hour)
 		if got := w.listAll(ledger.Query{Limit: 2}); !slices.Equal(got, []string{want[0], want[4]}) || len(w.oldObjects()) > 0 {
@@ -238,7 +238,7 @@ func TestCrawlsThatAnOlderReleaseDidNotChargeAreChargedOnce(t *testing.T) {
 				_, _, err := w.client.Apply(w.ctx, []kv.Txn{{Then: []kv.Write{{Key: "retired-bytes/library", Delete: true}}}})
 				check(err)
 			}
-			check(w.catalog.Delete(w.ctx, must(w.catalog.Crawl(w.ctx, first))))
+			check(w.catalog.Delete(w.ctx, ledger.OwnWork, must(w.catalog.Crawl(w.ctx, first))))
 			for range 2 {
 				w.elect()
 				run()
@@ -246,7 +246,7 @@ func TestCrawlsThatAnOlderReleaseDidNotChargeAreChargedOnce(t *testing.T) {
 				for _, id := range w.listAll(ledger.Query{Limit: 100}) {
 					want += rules.ChargedBytes(must(w.catalog.Crawl(w.ctx, id)).Head)
 				}
-				if got := must(ledger.Read(w.ctx, w.ledger, func(s *rules.State) (ledger.Tenant, error) { return s.Accounts.Tenant("library") })).Bytes; got != want || want == 0 {
+				if got := must(ledger.Read(w.ctx, w.ledger, ledger.Latest, func(s *rules.State) (ledger.Tenant, error) { return s.Accounts.Tenant("library") })).Bytes; got != want || want == 0 {
 					t.Errorf("after format %d the tenant is charged %d bytes for %d", format, got, want)
 				}
 			}

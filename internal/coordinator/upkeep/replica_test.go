@@ -370,7 +370,7 @@ func TestALostRecordCountsAsDamageUntilItIsRestoredOrDeleted(t *testing.T) {
 		if page := must(v.catalog.Search(v.ctx, ledger.Query{Limit: 10}, catalog.Filter{Warning: crawl.WarnDamaged})); len(page.Crawls) != 2 {
 			v.Errorf("the operator's list of damaged crawls has %d", len(page.Crawls))
 		}
-		check(v.catalog.DeleteDamaged(v.ctx, deleted.id, nil, false))
+		check(v.catalog.DeleteDamaged(v.ctx, ledger.OwnWork, deleted.id, nil, false))
 		v.until("the deleted one no longer counts", damaged(1))
 		for name, data := range sound {
 			check(store.Write(v.ctx, v.store, name, data))

@@ -136,7 +136,7 @@ func (r *retirer) changeCatalog(ctx context.Context) error {
 // retire moves the records of ended crawls to the store. A record is in the catalog before
 // the ledger forgets it, so whoever looks in the ledger first never misses one.
 func (r *retirer) retire(ctx context.Context) error {
-	due, err := ledger.Read(ctx, r.cfg.Ledger, func(s *rules.State) ([]*wire.RetiredCrawl, error) {
+	due, err := ledger.Read(ctx, r.cfg.Ledger, ledger.Latest, func(s *rules.State) ([]*wire.RetiredCrawl, error) {
 		return s.Catalog.Retirable(time.Now(), rules.Retention{Age: r.cfg.KeepEnded, Crawls: r.cfg.MaxEnded}, catalog.Batch), nil
 	})
 	if err != nil {

@@ -96,7 +96,7 @@ func TestADeletedCrawlsPagesLastExactlyAsLongAsItsRetries(t *testing.T) {
 					f.check(w)
 				}
 			}
-			if left := must(ledger.Read(w.ctx, w.ledger, func(s *rules.State) (ledger.Tenant, error) { return s.Accounts.Tenant("library") })).Bytes; left != 0 {
+			if left := must(ledger.Read(w.ctx, w.ledger, ledger.Latest, func(s *rules.State) (ledger.Tenant, error) { return s.Accounts.Tenant("library") })).Bytes; left != 0 {
 				w.Errorf("seed %d: the tenant is still charged %d bytes", seed, left)
 			}
 		})
@@ -114,7 +114,7 @@ func TestARetryThatRacesWithADeletionHasItsPagesOrIsRefused(t *testing.T) {
 			doomed := must(w.catalog.Crawl(w.ctx, id))
 			var refusal error
 			var both sync.WaitGroup
-			both.Go(func() { time.Sleep(w.upTo(50 * time.Millisecond)); check(other.Delete(w.ctx, doomed)) })
+			both.Go(func() { time.Sleep(w.upTo(50 * time.Millisecond)); check(other.Delete(w.ctx, ledger.OwnWork, doomed)) })
 			both.Go(func() { time.Sleep(w.upTo(100 * time.Millisecond)); _, refusal = w.submitRetry(doomed) })
 			both.Wait()
 			time.Sleep(3 * time.Second) // If crawls have retired meanwhile, it is kept until the leader has examined it.

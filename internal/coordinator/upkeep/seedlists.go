@@ -47,7 +47,7 @@ func (s *listSweeper) list(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	garbage, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) ([]string, error) { return slices.DeleteFunc(stored, state.SeedLists.Has), nil })
+	garbage, err := ledger.Read(ctx, s.cfg.Ledger, ledger.Latest, func(state *rules.State) ([]string, error) { return slices.DeleteFunc(stored, state.SeedLists.Has), nil })
 	if err != nil {
 		return err
 	}

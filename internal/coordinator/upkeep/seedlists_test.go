@@ -22,10 +22,10 @@ func TestSeedListsAreDeletedOnceNothingNeedsThem(t *testing.T) {
 			return id
 		}
 		upload := func(life time.Duration) string {
-			id := store(must(w.ledger.BeginSeedList(w.ctx, "t", time.Now().Add(time.Minute))))
+			id := store(must(w.ledger.BeginSeedList(w.ctx, ledger.OwnWork, "t", time.Now().Add(time.Minute))))
 			if life > 0 {
 				record := &wire.SeedListRecord{Tenant: "t", Expires: time.Now().Add(life).UnixNano(), Seeds: 1, First: "http://a.test/"}
-				check(w.ledger.Update(w.ctx, func(s *rules.State, tx *rules.Tx) error { return s.SeedLists.Complete(tx, id, record) }))
+				check(w.ledger.Update(w.ctx, ledger.OwnWork, func(s *rules.State, tx *rules.Tx) error { return s.SeedLists.Complete(tx, id, record) }))
 			}
 			return id
 		}
@@ -41,7 +41,7 @@ func TestSeedListsAreDeletedOnceNothingNeedsThem(t *testing.T) {
 		spec := crawl.DefaultSpec()
 		spec.SeedList = named
 		c := must(w.ledger.Submit(w.ctx, "t", spec, ""))
-		check(w.ledger.Update(w.ctx, func(s *rules.State, tx *rules.Tx) error {
+		check(w.ledger.Update(w.ctx, ledger.OwnWork, func(s *rules.State, tx *rules.Tx) error {
 			s.SeedLists.Close(tx, named)
 			return nil
 		}))
@@ -52,7 +52,7 @@ func TestSeedListsAreDeletedOnceNothingNeedsThem(t *testing.T) {
 		expect(30*time.Second, abandoned, unused, named)
 		expect(time.Minute, unused, named)
 		expect(5*time.Minute, named)
-		must(w.ledger.Cancel(w.ctx, c.ID))
+		must(w.ledger.Cancel(w.ctx, ledger.OwnWork, c.ID))
 		expect(10 * time.Second)
 		store(abandoned) // a part that lands late
 		expect(11 * time.Minute)

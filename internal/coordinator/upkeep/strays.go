@@ -142,7 +142,7 @@ func (s *straySweeper) sweepFolder(ctx context.Context, id string, files []*wire
 
 // sweepRunning deletes the extents that workers stored and never committed, of crawls that may run or rest for months.
 func (s *straySweeper) sweepRunning(ctx context.Context, folders map[string][]string) error {
-	roots, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) ([]ledger.Root, error) { return state.Storage.Roots(), nil })
+	roots, err := ledger.Read(ctx, s.cfg.Ledger, ledger.Latest, func(state *rules.State) ([]ledger.Root, error) { return state.Storage.Roots(), nil })
 	if err != nil {
 		return err
 	}

@@ -91,10 +91,10 @@ func (w *world) storm(tamper func(*wire.Commit)) (holders []*holder, loss error)
 func (h *holder) act() {
 	switch h.intN(30) {
 	case 0:
-		must(h.ledger.Suspend(h.ctx, h.id, ""))
+		must(h.ledger.Suspend(h.ctx, ledger.OwnWork, h.id, ""))
 		h.commit(0, wire.Ending_RELEASE)
 		time.Sleep(h.upTo(8 * time.Second))
-		must(h.ledger.Resume(h.ctx, h.id, ""))
+		must(h.ledger.Resume(h.ctx, ledger.OwnWork, h.id, ""))
 	case 1, 2:
 		h.commit(h.upTo(6*time.Second), wire.Ending_KEEP)
 	default:
@@ -107,7 +107,7 @@ func TestFileThatLandsAfterItsCrawlWasRetiredIsRemoved(t *testing.T) {
 		simulate(t, 1, noGrace(), func(w *world) {
 			time.Sleep(time.Second)
 			h := w.submit("library", "")
-			for must(w.ledger.Crawl(w.ctx, h.id)).Head.Position.GetArchiveBytes() == 0 {
+			for must(w.ledger.Crawl(w.ctx, ledger.Latest, h.id)).Head.Position.GetArchiveBytes() == 0 {
 				h.commit(0, wire.Ending_KEEP) // without grace, a rising floor may turn one down
 			}
 			var failed atomic.Bool
@@ -121,9 +121,9 @@ func TestFileThatLandsAfterItsCrawlWasRetiredIsRemoved(t *testing.T) {
 					return fault
 				})
 			}
-			must(w.ledger.Cancel(w.ctx, h.id))
+			must(w.ledger.Cancel(w.ctx, ledger.OwnWork, h.id))
 			time.Sleep(25 * time.Second)
-			if _, err := w.ledger.Crawl(w.ctx, h.id); err == nil {
+			if _, err := w.ledger.Crawl(w.ctx, ledger.Latest, h.id); err == nil {
 				w.Fatal("the crawl has not been retired")
 			}
 			want, _ := w.objects("warc/")
@@ -150,7 +150,7 @@ func TestCollectionWithoutGraceRemovesNothingNeededAndAllTheRest(t *testing.T) {
 				w.Fatalf("seed %d: %v", seed, loss)
 			}
 			for _, h := range holders {
-				must(w.ledger.Cancel(w.ctx, h.id))
+				must(w.ledger.Cancel(w.ctx, ledger.OwnWork, h.id))
 			}
 			time.Sleep(time.Minute)
 			var want []string
@@ -203,7 +203,7 @@ func TestUnreadableLogKeepsItsGenerationsAndNoOthers(t *testing.T) {
 	simulate(t, 1, upkeep.Policy{}, func(w *world) {
 		h := w.submit("library", "")
 		h.commit(0, wire.Ending_KEEP)
-		piece := must(w.ledger.Crawl(w.ctx, h.id)).Head.Position.Log[0]
+		piece := must(w.ledger.Crawl(w.ctx, ledger.Latest, h.id)).Head.Position.Log[0]
 		w.store.Corrupt(piece.Object, piece.Offset)
 		want, _ := w.objects(pack.Prefix)
 		time.Sleep(time.Minute)
@@ -224,9 +224,9 @@ func TestSuspendedCrawlKeepsOnlyObjectsOfItsOwn(t *testing.T) {
 	simulate(t, 1, upkeep.Policy{}, func(w *world) {
 		h := w.submit("library", "")
 		h.commit(0, wire.Ending_KEEP)
-		must(w.ledger.Suspend(w.ctx, h.id, ""))
+		must(w.ledger.Suspend(w.ctx, ledger.OwnWork, h.id, ""))
 		h.commit(0, wire.Ending_RELEASE)
-		packs := must(w.ledger.Crawl(w.ctx, h.id)).Head.Position.Log
+		packs := must(w.ledger.Crawl(w.ctx, ledger.Latest, h.id)).Head.Position.Log
 		time.Sleep(3 * time.Minute)
 		left, _ := w.objects(pack.Prefix)
 		if len(left) != 3 || slices.ContainsFunc(packs, func(r *wire.Ref) bool { return slices.Contains(left, r.Object) }) {
@@ -237,9 +237,9 @@ func TestSuspendedCrawlKeepsOnlyObjectsOfItsOwn(t *testing.T) {
 		if after := w.store.Stats(); after.Gets != before.Gets || after.Puts != before.Puts {
 			w.Errorf("at rest it costs requests: %+v, then %+v", before, after)
 		}
-		must(w.ledger.Resume(w.ctx, h.id, ""))
+		must(w.ledger.Resume(w.ctx, ledger.OwnWork, h.id, ""))
 		h.commit(0, wire.Ending_KEEP)
-		if err := h.audit(0); err != nil || must(w.ledger.Crawl(w.ctx, h.id)).Head.Position.Sequence != 3 {
+		if err := h.audit(0); err != nil || must(w.ledger.Crawl(w.ctx, ledger.Latest, h.id)).Head.Position.Sequence != 3 {
 			w.Errorf("it did not resume: %v", err)
 		}
 	})
@@ -252,14 +252,14 @@ func TestFileIsDatedWhenItJoinsTheArchiveHoweverLongItsUploadTook(t *testing.T) 
 		h := w.submit("library", "")
 		h.commit(0, wire.Ending_KEEP)
 		sealer := archive.Sealer{Store: w.store, Compute: func(work func()) { work() }}
-		request := must(sealer.Seal(w.ctx, &wire.Job{Crawl: h.id, Head: must(w.ledger.Crawl(w.ctx, h.id)).Head, FileBytes: 1}))
+		request := must(sealer.Seal(w.ctx, &wire.Job{Crawl: h.id, Head: must(w.ledger.Crawl(w.ctx, ledger.Latest, h.id)).Head, FileBytes: 1}))
 		time.Sleep(10 * time.Minute)
 		visit := time.Now()
-		if files := must(w.ledger.Crawl(w.ctx, h.id)).Files; len(files) != 0 {
+		if files := must(w.ledger.Crawl(w.ctx, ledger.Latest, h.id)).Files; len(files) != 0 {
 			w.Fatalf("the visit should find nothing yet, and finds %v", files)
 		}
 		must(w.ledger.Seal(w.ctx, request))
-		if sealed := must(w.ledger.Crawl(w.ctx, h.id)).Files[0].SealedUnix; sealed < visit.Unix() {
+		if sealed := must(w.ledger.Crawl(w.ctx, ledger.Latest, h.id)).Files[0].SealedUnix; sealed < visit.Unix() {
 			w.Errorf("the file is dated %d s before a visit that did not find it", visit.Unix()-sealed)
 		}
 	})
@@ -269,7 +269,7 @@ func TestOnlyTheFirstOfTwoSealsCountsHoweverOftenItIsSent(t *testing.T) {
 	simulate(t, 1, upkeep.Policy{}, func(w *world) {
 		h := w.submit("library", "")
 		h.commit(0, wire.Ending_KEEP)
-		job := &wire.Job{Crawl: h.id, Head: must(w.ledger.Crawl(w.ctx, h.id)).Head, FileBytes: 1}
+		job := &wire.Job{Crawl: h.id, Head: must(w.ledger.Crawl(w.ctx, ledger.Latest, h.id)).Head, FileBytes: 1}
 		sealer := archive.Sealer{Store: w.store, Compute: func(work func()) { work() }}
 		first, second := must(sealer.Seal(w.ctx, job)), must(sealer.Seal(w.ctx, job))
 		for range 2 {
@@ -277,7 +277,7 @@ func TestOnlyTheFirstOfTwoSealsCountsHoweverOftenItIsSent(t *testing.T) {
 				w.Fatal("the wrong file was turned down")
 			}
 		}
-		must(w.ledger.Cancel(w.ctx, h.id))
+		must(w.ledger.Cancel(w.ctx, ledger.OwnWork, h.id))
 		time.Sleep(time.Hour + time.Minute)
 		if must(w.ledger.Seal(w.ctx, first)).Useless {
 			w.Error("a late repeat was told to delete the file of a retired crawl")
@@ -309,7 +309,7 @@ func TestRetiredCrawlsLeaveTheLedgerAndCanStillBeListedReadAndDeleted(t *testing
 			h := w.submit([]string{"library", "museum"}[w.intN(2)], fmt.Sprint(i))
 			h.commit(0, []wire.Ending{wire.Ending_KEEP, wire.Ending_FINISH, wire.Ending_FINISH}[i%3])
 			if i%6 == 0 {
-				must(w.ledger.Cancel(w.ctx, h.id))
+				must(w.ledger.Cancel(w.ctx, ledger.OwnWork, h.id))
 			}
 			all = slices.Insert(all, 0, h)
 		}
@@ -318,7 +318,7 @@ func TestRetiredCrawlsLeaveTheLedgerAndCanStillBeListedReadAndDeleted(t *testing
 			w.Fatalf("the ledger has %v", n)
 		}
 		doomed := all[len(all)-2]
-		check(w.catalog.Delete(w.ctx, must(w.catalog.Crawl(w.ctx, doomed.id))))
+		check(w.catalog.Delete(w.ctx, ledger.OwnWork, must(w.catalog.Crawl(w.ctx, doomed.id))))
 		all = slices.DeleteFunc(all, func(h *holder) bool { return h == doomed })
 
 		for _, wait := range []time.Duration{0, 2 * time.Hour} {
@@ -381,7 +381,7 @@ func TestDeletingACrawlMakesRoomInAFullStore(t *testing.T) {
 		h := w.finish("library", "")
 		time.Sleep(10 * time.Minute)
 		check(h.audit(0))
-		check(w.catalog.Delete(w.ctx, must(w.catalog.Crawl(w.ctx, old.id))))
+		check(w.catalog.Delete(w.ctx, ledger.OwnWork, must(w.catalog.Crawl(w.ctx, old.id))))
 		time.Sleep(3 * time.Minute)
 		check(h.audit(0))
 		if left := w.objectsBesideTheCatalog(); len(left) != 1 || !strings.HasPrefix(left[0], archive.Folder(h.id)) {
@@ -458,7 +458,7 @@ func TestFastCrawlIsSealedLongBeforeASlowOne(t *testing.T) {
 	simulate(t, 1, upkeep.Policy{SealBytes: 30_000, Grace: time.Minute}, func(w *world) {
 		fast, slow := w.submit("library", ""), w.submit("library", "")
 		slow.commit(0, wire.Ending_KEEP)
-		for must(w.ledger.Crawl(w.ctx, fast.id)).Head.Position.GetArchiveBytes() < 3000 {
+		for must(w.ledger.Crawl(w.ctx, ledger.Latest, fast.id)).Head.Position.GetArchiveBytes() < 3000 {
 			fast.commit(0, wire.Ending_KEEP)
 		}
 		for want, after := range []time.Duration{55 * time.Second, 130 * time.Second} {

@@ -64,7 +64,7 @@ func (w *world) catchUp() {
 	behind := func(r ledger.Root) bool { return !pack.AllSealed(r.Head) || archive.NextMerge(r.Files, false) != nil }
 	for waiting := true; waiting; {
 		time.Sleep(time.Second)
-		roots, err := ledger.Read(w.ctx, w.ledger, func(s *rules.State) ([]ledger.Root, error) { return s.Storage.Roots(), nil })
+		roots, err := ledger.Read(w.ctx, w.ledger, ledger.Latest, func(s *rules.State) ([]ledger.Root, error) { return s.Storage.Roots(), nil })
 		waiting = err != nil || slices.ContainsFunc(roots, behind)
 	}
 	must(w.leaders.Lead(w.ctx, "nobody"))
@@ -100,7 +100,7 @@ func (w *world) describeDay(day int, holders []*holder) (fileKeys int) {
 		day, fileKeys, bytes>>10, mirror>>10, load,
 		median(len(holders), func(i int) { holders[i].commit(0, wire.Ending_KEEP) }),
 		median(len(holders), func(i int) {
-			must(pack.ReadLog(w.ctx, w.store, must(w.ledger.Crawl(w.ctx, holders[i].id)).Head.Position))
+			must(pack.ReadLog(w.ctx, w.store, must(w.ledger.Crawl(w.ctx, ledger.Latest, holders[i].id)).Head.Position))
 		}),
 		median(9, func(int) { w.listAll(ledger.Query{Limit: 1000}) }),
 		median(9, func(int) { w.filesSince("", time.Now().Add(-time.Hour)) }))
@@ -139,13 +139,13 @@ func TestALateRepeatOfASealIsNotToldToDeleteAFileThatHasBeenMerged(t *testing.T)
 		h := w.submit("library", "")
 		h.commit(0, wire.Ending_KEEP)
 		sealer := archive.Sealer{Store: w.store, Compute: func(work func()) { work() }}
-		first := must(sealer.Seal(w.ctx, &wire.Job{Crawl: h.id, Head: must(w.ledger.Crawl(w.ctx, h.id)).Head, FileBytes: 1}))
+		first := must(sealer.Seal(w.ctx, &wire.Job{Crawl: h.id, Head: must(w.ledger.Crawl(w.ctx, ledger.Latest, h.id)).Head, FileBytes: 1}))
 		must(w.ledger.Seal(w.ctx, first))
 		for range 15 {
 			h.commit(0, wire.Ending_KEEP)
 		}
 		time.Sleep(time.Minute)
-		if files := must(w.ledger.Crawl(w.ctx, h.id)).Files; len(files) != 1 || must(w.ledger.Seal(w.ctx, first)).Useless {
+		if files := must(w.ledger.Crawl(w.ctx, ledger.Latest, h.id)).Files; len(files) != 1 || must(w.ledger.Seal(w.ctx, first)).Useless {
 			w.Errorf("the files are %v", files)
 		}
 	})

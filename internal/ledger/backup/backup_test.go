@@ -28,18 +28,18 @@ func TestOldAndEmptyDisksCatchUpAndFenceTheHolder(t *testing.T) {
 				s.saveMany(h, 3)
 				old := s.kv.Disk()
 				s.saveMany(h, 200)
-				cancelled := must(s.members[0].Cancel(s.ctx, gone.id))
-				if err := s.members[0].Delete(s.ctx, cancelled, func() error { return nil }); err != nil {
+				cancelled := must(s.members[0].Cancel(s.ctx, ledger.OwnWork, gone.id))
+				if err := s.members[0].Delete(s.ctx, ledger.OwnWork, cancelled, func() error { return nil }); err != nil {
 					t.Fatal(err)
 				}
-				s.members[0].Confirm(s.ctx)
+				s.members[0].Confirm(s.ctx, ledger.OwnWork)
 				if disks == "empty" {
 					old = ledgertest.Disk{}
 				}
 				s.restart(old)
 				s.awaitService()
 				s.wantShown(h, crawl.Running, 203)
-				if _, err := s.members[1].Crawl(s.ctx, gone.id); !errors.Is(err, ledger.ErrNoCrawl) {
+				if _, err := s.members[1].Crawl(s.ctx, ledger.Latest, gone.id); !errors.Is(err, ledger.ErrNoCrawl) {
 					t.Errorf("a deleted crawl has come back: %v", err)
 				}
 				if s.save(h, wire.Ending_KEEP) {
@@ -104,7 +104,7 @@ func TestWhileTheStoreIsAwayTheLastBackedUpProgressIsShown(t *testing.T) {
 		s.start(2)
 		s.cutStore()
 		s.awaitService()
-		if c, err := s.members[2].Crawl(s.ctx, h.id); !errors.Is(err, ledger.ErrUnavailable) {
+		if c, err := s.members[2].Crawl(s.ctx, ledger.Latest, h.id); !errors.Is(err, ledger.ErrUnavailable) {
 			t.Errorf("a restarted coordinator shows %v, %v", c.Head, err)
 		}
 		s.mendStore()
@@ -123,7 +123,7 @@ func TestAPauseIsShownOnlyWithTheCommitThatCausedIt(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		s.wantShown(h, crawl.Paused, 1)
 		s.cutStore()
-		must(s.members[0].Edit(s.ctx, h.id, "", func(*crawl.Spec) error { return nil }))
+		must(s.members[0].Edit(s.ctx, ledger.OwnWork, h.id, "", func(*crawl.Spec) error { return nil }))
 		s.wantShown(h, crawl.Paused, 1)
 
 		// A pause without a commit has nothing to wait for.
@@ -189,8 +189,8 @@ func TestJobsFromBeforeABootstrapAreRefused(t *testing.T) {
 			if must(s.members[0].Seal(s.ctx, &wire.SealRequest{Crawl: h.id, File: file, Epoch: term.Epoch})).Useless {
 				t.Error("the worker was told to delete a file that an earlier try may have added")
 			}
-			s.members[0].Confirm(s.ctx)
-			return must(s.members[0].Crawl(s.ctx, h.id)).Head.SealedBytes
+			s.members[0].Confirm(s.ctx, ledger.OwnWork)
+			return must(s.members[0].Crawl(s.ctx, ledger.Latest, h.id)).Head.SealedBytes
 		}
 		before := must(s.members[0].Lead(s.ctx, "a"))
 		s.kv.Bootstrap(ledgertest.Disk{}) // no process ends
@@ -278,7 +278,7 @@ func TestADamagedOrMissingObjectStopsTheRestore(t *testing.T) {
 				spoil(s, last[0]+".twin")
 				s.restart(ledgertest.Disk{})
 				time.Sleep(time.Minute)
-				if s.members[0].Sync(s.ctx) == nil {
+				if s.members[0].Sync(s.ctx, ledger.Latest) == nil {
 					t.Fatal("the ledger serves")
 				}
 				for _, name := range last { // as the guide says
@@ -348,7 +348,7 @@ func TestARestoreOfManyTransactionsSurvivesAnyInterruption(t *testing.T) {
 				}
 			}
 			s.awaitService()
-			if crawls, _, err := s.members[1].Crawls(s.ctx, ledger.Query{Limit: 2000}); len(crawls) != 1500 {
+			if crawls, _, err := s.members[1].Crawls(s.ctx, ledger.Latest, ledger.Query{Limit: 2000}); len(crawls) != 1500 {
 				t.Fatalf("%d crawls after an interruption at write %d: %v", len(crawls), survived, err)
 			}
 			time.Sleep(time.Second)
@@ -369,7 +369,7 @@ func TestNoCountFallsUnderSeededFaults(t *testing.T) {
 					s.strike(random, &disks)
 					s.save(h, wire.Ending_KEEP)
 					time.Sleep(time.Duration(random.IntN(200)) * time.Millisecond)
-					c, err := s.members[random.IntN(3)].Crawl(s.ctx, h.id)
+					c, err := s.members[random.IntN(3)].Crawl(s.ctx, ledger.Latest, h.id)
 					if errors.Is(err, ledger.ErrUnavailable) {
 						continue
 					}

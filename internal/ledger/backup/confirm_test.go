@@ -1,7 +1,6 @@
 package backup_test
 
 import (
-	"context"
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -10,29 +9,31 @@ import (
 
 // A call can wait for seconds between its change and its answer, as a suspension does for the holder. That is time enough to bootstrap.
 func TestAChangeThatABootstrapHasLostIsNotConfirmed(t *testing.T) {
-	for name, change := range map[string]func(context.Context, *set, *holding){
-		"a suspension": func(ctx context.Context, s *set, h *holding) { must(s.members[0].Suspend(ctx, h.id, "")) },
-		"a new crawl": func(ctx context.Context, s *set, _ *holding) {
+	for name, change := range map[string]func(*ledger.Call, *set, *holding){
+		"a suspension": func(call *ledger.Call, s *set, h *holding) {
+			must(s.members[0].Suspend(s.ctx, call, h.id, ""))
+		},
+		"a new crawl": func(call *ledger.Call, s *set, _ *holding) {
 			spec := crawl.DefaultSpec()
 			spec.Seeds = []string{"http://other.test/"}
-			must(s.members[0].Submit(ctx, "tenant", spec, ""))
+			must(s.members[0].SubmitListed(s.ctx, ledger.Latest, call, "tenant", "tenant", spec, "", ""))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(s *set) {
 				h := s.submit()
 				s.cutStore()
-				ctx, behind := ledger.WithCall(s.ctx, ledger.Call{}), s.kv.Disk()
-				change(ctx, s, h)
+				call, behind := ledger.NewCall(ledger.Request{}), s.kv.Disk()
+				change(call, s, h)
 				s.kv.Bootstrap(behind) // One coordinator missed the change, and one has lost its disk. The third lives, and joins them.
 				s.mendStore()
 				s.awaitService()
 				s.wantShown(h, crawl.Running, 0)
-				if s.members[0].Confirm(ctx) == nil {
+				if s.members[0].Confirm(s.ctx, call) == nil {
 					t.Error("it is confirmed")
 				}
-				change(ctx, s, h)
-				if err := s.members[0].Confirm(ctx); err != nil {
+				change(call, s, h)
+				if err := s.members[0].Confirm(s.ctx, call); err != nil {
 					t.Errorf("when it is made again: %v", err)
 				}
 			})
@@ -46,7 +47,7 @@ func TestACancelledCrawlSaysThatItMayGrowUntilTheStoreHasItsLastPages(t *testing
 		s.saveMany(h, 3)
 		s.cutStore()
 		s.saveMany(h, 3)
-		if !must(s.members[0].Cancel(s.ctx, h.id)).Growing {
+		if !must(s.members[0].Cancel(s.ctx, ledger.OwnWork, h.id)).Growing {
 			t.Error("it passes for whole")
 		}
 	})

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
 	"github.com/harborlight/fairshare/internal/store"
@@ -136,8 +137,8 @@ func TestALongerHistoryDoesNotWinOverASingleLaterObject(t *testing.T) {
 				case "a new crawl":
 					h = s.submit()
 				default:
-					must(s.members[0].Cancel(s.ctx, h.id))
-					s.members[0].Confirm(s.ctx)
+					must(s.members[0].Cancel(s.ctx, ledger.OwnWork, h.id))
+					s.members[0].Confirm(s.ctx, ledger.OwnWork)
 					state = crawl.Cancelled
 				}
 				s.wantShown(h, state, h.saved)
@@ -192,10 +193,10 @@ func TestGoodDisksWinOverAnObjectThatWasStoredAndNeverAnnounced(t *testing.T) {
 			})
 		}
 		s.saveMany(h, 3)
-		cancelled := must(s.members[0].Cancel(s.ctx, gone.id))
+		cancelled := must(s.members[0].Cancel(s.ctx, ledger.OwnWork, gone.id))
 		time.Sleep(2 * time.Second)
 		s.cutStore()
-		must(0, s.members[0].Delete(s.ctx, cancelled, nil))
+		must(0, s.members[0].Delete(s.ctx, ledger.OwnWork, cancelled, nil))
 		s.saveMany(h, 3)
 		s.restart(s.kv.Disk())
 		s.awaitService()

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/backup"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
 	"github.com/harborlight/fairshare/internal/store"
@@ -165,7 +166,7 @@ func TestNoBootstrapLosesWhatWasShownOrIssuesATokenTwice(t *testing.T) {
 				time.Sleep(time.Millisecond << random.IntN(14))
 			}
 			probe, cancel := context.WithTimeout(s.ctx, 10*time.Millisecond)
-			err := s.members[0].Sync(probe)
+			err := s.members[0].Sync(probe, ledger.Latest)
 			if cancel(); err != nil {
 				continue
 			}
@@ -179,12 +180,12 @@ func TestNoBootstrapLosesWhatWasShownOrIssuesATokenTwice(t *testing.T) {
 				s.Fatalf("round %d: %v follows token %d and %d pages; stopped: %v", round, own, last, shown, s.hasStopped())
 			}
 			for _, earlier := range accepted {
-				must(s.members[0].Crawl(s.ctx, earlier.id))
+				must(s.members[0].Crawl(s.ctx, ledger.Latest, earlier.id))
 			}
 			h.saved = own.Position.GetSaved()
 			s.saveMany(h, 2)
 			accepted = append(accepted, s.submitAt(s.members[0]))
-			if c, err := s.members[0].Crawl(s.ctx, h.id); err == nil {
+			if c, err := s.members[0].Crawl(s.ctx, ledger.Latest, h.id); err == nil {
 				if c.Head.Position.GetSaved() < shown {
 					s.Fatalf("round %d: %v is shown after %d pages", round, c.Head, shown)
 				}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -16,7 +17,7 @@ func TestCoordinatorsThatRestartWhileTheStoreIsAwayServeNothing(t *testing.T) {
 		s.restart(s.kv.Disk())
 		s.cutStore()
 		time.Sleep(time.Minute)
-		if s.members[0].Sync(s.ctx) == nil {
+		if s.members[0].Sync(s.ctx, ledger.Latest) == nil {
 			t.Error("they serve from disks that might be old")
 		}
 	})
@@ -24,8 +25,8 @@ func TestCoordinatorsThatRestartWhileTheStoreIsAwayServeNothing(t *testing.T) {
 
 func TestTheStoresCopyHasNoPasswordOfATenant(t *testing.T) {
 	simulate(t, func(s *set) {
-		must(s.members[0].CreateWebhook(s.ctx, "tenant", &wire.Webhook{Url: "http://me:hunter2@hooks.test/"}, ""))
-		s.members[0].Confirm(s.ctx)
+		must(s.members[0].CreateWebhook(s.ctx, ledger.OwnWork, "tenant", &wire.Webhook{Url: "http://me:hunter2@hooks.test/"}, ""))
+		s.members[0].Confirm(s.ctx, ledger.OwnWork)
 		readable := slices.ContainsFunc(s.objects(""), func(name string) bool {
 			data, _ := store.Read(s.ctx, s.bucket, name)
 			return bytes.Contains(data, []byte("hunter2"))

@@ -65,11 +65,11 @@ func (s *set) submitAt(m *member) *holding {
 // wantCounted checks that a coordinator says and does nothing that denies that a crawl runs.
 func (s *set) wantCounted(m *member, h *holding) {
 	s.Helper()
-	page, _, err := m.Crawls(s.ctx, ledger.Query{Tenant: "tenant", State: crawl.Running, Limit: 10})
+	page, _, err := m.Crawls(s.ctx, ledger.Latest, ledger.Query{Tenant: "tenant", State: crawl.Running, Limit: 10})
 	if !errors.Is(err, ledger.ErrUnavailable) && !slices.ContainsFunc(page, func(c ledger.Crawl) bool { return c.ID == h.id }) {
 		s.Errorf("the list of running crawls lacks one: %v", err)
 	}
-	if c := must(m.Crawl(s.ctx, s.submitAt(m).id)); c.Record.State != string(crawl.Queued) {
+	if c := must(m.Crawl(s.ctx, ledger.Latest, s.submitAt(m).id)); c.Record.State != string(crawl.Queued) {
 		s.Errorf("a second crawl is %s, where one may run", c.Record.State)
 	}
 }
@@ -110,7 +110,7 @@ func TestACoordinatorIsHealthyOnlyOnceItCanShowCrawlsOrTheStoreHasFailed(t *test
 		h := s.submit()
 		s.saveMany(h, 3)
 		awaitHealth := func(l *ledger.Ledger) {
-			for deadline := time.Now().Add(time.Minute); l.CheckHealth(s.ctx) != nil; time.Sleep(10 * time.Millisecond) {
+			for deadline := time.Now().Add(time.Minute); l.CheckHealth(s.ctx, ledger.Latest) != nil; time.Sleep(10 * time.Millisecond) {
 				if time.Now().After(deadline) {
 					s.Fatal("a coordinator is never healthy")
 				}
@@ -124,7 +124,7 @@ func TestACoordinatorIsHealthyOnlyOnceItCanShowCrawlsOrTheStoreHasFailed(t *test
 		})
 		for _, m := range s.members {
 			awaitHealth(m.Ledger)
-			if _, err := m.Crawl(s.ctx, h.id); err != nil {
+			if _, err := m.Crawl(s.ctx, ledger.Latest, h.id); err != nil {
 				s.Errorf("a healthy coordinator cannot show a crawl: %v", err)
 			}
 		}
@@ -149,7 +149,7 @@ func TestARestartedCoordinatorCountsACrawlOfAnEpochThatIsNotBackedUp(t *testing.
 func TestARestartedCoordinatorRefusesNoChangeForAFinishThatIsNotShown(t *testing.T) {
 	simulate(t, func(s *set) {
 		h := s.submit()
-		if _, err := s.restartBehindAFinish(h).Suspend(s.ctx, h.id, ""); !errors.Is(err, ledger.ErrUnavailable) {
+		if _, err := s.restartBehindAFinish(h).Suspend(s.ctx, ledger.OwnWork, h.id, ""); !errors.Is(err, ledger.ErrUnavailable) {
 			t.Errorf("a crawl that is shown as running cannot be suspended: %v", err)
 		}
 		s.mustBeRunning(h)
@@ -169,7 +169,7 @@ func TestARestartedLeaderStartsTheNextCrawlOnceAStopIsShown(t *testing.T) {
 			s.tasks.Go(func() { _ = term.Run(s.ctx) })
 			s.wantCounted(leader, first)
 			s.mustBeRunning(first)
-			if c := must(leader.Crawl(s.ctx, second.id)); c.Record.State != string(crawl.Queued) {
+			if c := must(leader.Crawl(s.ctx, ledger.Latest, second.id)); c.Record.State != string(crawl.Queued) {
 				t.Errorf("the next crawl is %s too soon", c.Record.State)
 			}
 			s.mendStore()
@@ -186,12 +186,12 @@ func TestARestartedCoordinatorsPagesSkipNoCrawlThatIsShownAsRunning(t *testing.T
 			oldest, finished, newest := s.submit(), s.submit(), s.submit()
 			m := s.restartBehindAFinish(finished)
 			for before, want := range map[string]*holding{"": newest, newest.id: nil, finished.id: oldest} {
-				page, more, err := m.Crawls(s.ctx, ledger.Query{Tenant: tenant, State: crawl.Running, Before: before, Limit: 1})
+				page, more, err := m.Crawls(s.ctx, ledger.Latest, ledger.Query{Tenant: tenant, State: crawl.Running, Before: before, Limit: 1})
 				if want == nil && !errors.Is(err, ledger.ErrUnavailable) || want != nil && (len(page) != 1 || page[0].ID != want.id || more != (want == newest)) {
 					t.Errorf("the page of %q before %q has %d crawls, more: %v, %v", tenant, before, len(page), more, err)
 				}
 			}
-			if _, _, err := m.Crawls(s.ctx, ledger.Query{Tenant: "other", State: crawl.Running, Limit: 1}); err != nil {
+			if _, _, err := m.Crawls(s.ctx, ledger.Latest, ledger.Query{Tenant: "other", State: crawl.Running, Limit: 1}); err != nil {
 				t.Errorf("another tenant's list: %v", err)
 			}
 		})
@@ -207,15 +207,15 @@ func TestAScheduleWaitsUntilItsLastRunIsShownAsFinished(t *testing.T) {
 		var ids []string
 		named := func() (are []bool) {
 			for _, id := range ids {
-				are = append(are, must(ledger.Read(s.ctx, l.Ledger, func(state *rules.State) (ledger.Schedule, error) { return state.Schedules.Get(id) })).Runs.Name != "")
+				are = append(are, must(ledger.Read(s.ctx, l.Ledger, ledger.Latest, func(state *rules.State) (ledger.Schedule, error) { return state.Schedules.Get(id) })).Runs.Name != "")
 			}
 			return are
 		}
 		schedule := func(first time.Time) (lastRun func() string) {
-			id := must(l.CreateSchedule(s.ctx, "tenant", spec, "", "", &wire.ScheduleRecord{Cron: "* * * * *", Timezone: "UTC"}, first)).ID
+			id := must(l.CreateSchedule(s.ctx, ledger.OwnWork, "tenant", spec, "", "", &wire.ScheduleRecord{Cron: "* * * * *", Timezone: "UTC"}, first)).ID
 			ids = append(ids, id)
 			return func() string {
-				return must(ledger.Read(s.ctx, l.Ledger, func(state *rules.State) (ledger.Schedule, error) { return state.Schedules.Get(id) })).Runs.Crawl
+				return must(ledger.Read(s.ctx, l.Ledger, ledger.Latest, func(state *rules.State) (ledger.Schedule, error) { return state.Schedules.Get(id) })).Runs.Crawl
 			}
 		}
 		s.submit() // so that there is a worker
@@ -248,13 +248,13 @@ func TestACrawlThatIsShownAsRunningCannotBeDeleted(t *testing.T) {
 		s.cutStore()
 		s.save(h, wire.Ending_FINISH)
 		s.mustBeRunning(h)
-		err := l.Delete(s.ctx, must(l.Crawl(s.ctx, h.id)), func() error { return nil })
+		err := l.Delete(s.ctx, ledger.OwnWork, must(l.Crawl(s.ctx, ledger.Latest, h.id)), func() error { return nil })
 		if !errors.Is(err, ledger.ErrConflict) {
 			t.Fatalf("deleting it: %v", err)
 		}
 		s.mendStore()
 		time.Sleep(2 * time.Second)
-		must(0, l.Delete(s.ctx, must(l.Crawl(s.ctx, h.id)), nil))
+		must(0, l.Delete(s.ctx, ledger.OwnWork, must(l.Crawl(s.ctx, ledger.Latest, h.id)), nil))
 	})
 }
 
@@ -270,7 +270,7 @@ func TestAStoreThatWasFullOnceLetsNoRunningCrawlBeDeleted(t *testing.T) {
 		s.save(h, wire.Ending_FINISH)
 		s.mustBeRunning(h)
 		for i, l := range s.members {
-			if err := l.Delete(s.ctx, must(l.Crawl(s.ctx, h.id)), nil); !errors.Is(err, ledger.ErrConflict) {
+			if err := l.Delete(s.ctx, ledger.OwnWork, must(l.Crawl(s.ctx, ledger.Latest, h.id)), nil); !errors.Is(err, ledger.ErrConflict) {
 				t.Fatalf("deleting it through coordinator %d: %v", i, err)
 			}
 		}
@@ -288,7 +288,7 @@ func TestARefusalThatComesAfterTheStoreHasRoomLetsNoRunningCrawlBeDeleted(t *tes
 		s.setStoreFault(storetest.Fault{Delay: time.Minute}, s.members[:]...)
 		s.save(h, wire.Ending_FINISH)
 		s.mustBeRunning(h)
-		if err := slow.Delete(s.ctx, must(slow.Crawl(s.ctx, h.id)), nil); !errors.Is(err, ledger.ErrConflict) {
+		if err := slow.Delete(s.ctx, ledger.OwnWork, must(slow.Crawl(s.ctx, ledger.Latest, h.id)), nil); !errors.Is(err, ledger.ErrConflict) {
 			t.Fatalf("deleting it: %v", err)
 		}
 	})
@@ -303,7 +303,7 @@ func TestACrawlWhoseFinishAFullStoreLacksCanBeDeleted(t *testing.T) {
 			s.fillStore()
 			s.save(h, wire.Ending_FINISH)
 			s.mustBeRunning(h)
-			if l := s.members[i]; l.Delete(s.ctx, must(l.Crawl(s.ctx, h.id)), nil) != nil {
+			if l := s.members[i]; l.Delete(s.ctx, ledger.OwnWork, must(l.Crawl(s.ctx, ledger.Latest, h.id)), nil) != nil {
 				t.Errorf("coordinator %d refuses", i)
 			}
 		})
@@ -334,7 +334,7 @@ func TestAFinishFromBeforeABootstrapIsNeverShownAsRunning(t *testing.T) {
 			second := s.submitAt(s.members[0])
 			for range 2 {
 				for _, m := range s.members {
-					if c, err := m.Crawl(s.ctx, h.id); !errors.Is(err, ledger.ErrUnavailable) {
+					if c, err := m.Crawl(s.ctx, ledger.Latest, h.id); !errors.Is(err, ledger.ErrUnavailable) {
 						t.Errorf("it is shown as %s: %v", c.Record.GetState(), err)
 					}
 				}

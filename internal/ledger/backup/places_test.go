@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -20,7 +21,7 @@ func TestACrawlKeepsItsPlaceUntilItIsShownAsFinished(t *testing.T) {
 		time.Sleep(time.Second)
 		s.wantShown(first, crawl.Running, 0)
 		s.wantShown(second, crawl.Queued, 0)
-		must(l.Cancel(s.ctx, second.id))
+		must(l.Cancel(s.ctx, ledger.OwnWork, second.id))
 		third := s.submit()
 		s.wantShown(third, crawl.Queued, 0)
 		s.mendStore()

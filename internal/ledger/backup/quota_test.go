@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 )
@@ -65,7 +66,7 @@ func (q quotaView) Put(ctx context.Context, name string, data io.ReaderAt, size 
 
 func (s *set) awaitConfirmation() {
 	s.Helper()
-	for began := time.Now(); s.members[0].Confirm(s.ctx) != nil; time.Sleep(100 * time.Millisecond) {
+	for began := time.Now(); s.members[0].Confirm(s.ctx, ledger.OwnWork) != nil; time.Sleep(100 * time.Millisecond) {
 		if time.Since(began) > time.Minute {
 			s.Fatalf("nothing is confirmed, and the store has %v", s.bucket.Objects())
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/backup"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
@@ -18,9 +19,9 @@ func (s *set) replace(id string) (breach error) {
 	next := s.another()
 	next.startAll()
 	next.awaitService()
-	must(next.members[0].Cancel(s.ctx, id))
+	must(next.members[0].Cancel(s.ctx, ledger.OwnWork, id))
 	for i, m := range s.members {
-		if c, err := m.Crawl(s.ctx, id); err == nil {
+		if c, err := m.Crawl(s.ctx, ledger.Latest, id); err == nil {
 			breach = errors.Join(breach, fmt.Errorf("the old coordinator %d shows the crawl as %s", i, c.Record.GetState()))
 		}
 	}
@@ -57,7 +58,7 @@ func TestASetThatReachesTheStoreLateStillWaitsForTheOneThatItReplaces(t *testing
 			next.mendStore()
 			next.awaitService()
 			for i, m := range old.members {
-				if _, err := m.Crawl(old.ctx, h.id); err == nil {
+				if _, err := m.Crawl(old.ctx, ledger.Latest, h.id); err == nil {
 					t.Errorf("idle for %v: the old coordinator %d still answers", idle, i)
 				}
 			}
@@ -75,8 +76,8 @@ func TestASetThatWasReplacedFromCopiesOfItsDisksShowsNothingStale(t *testing.T) 
 			next.kv.Bootstrap(old.kv.Disk())
 			next.startAll()
 			next.awaitService()
-			must(next.members[0].Cancel(old.ctx, h.id))
-			c, err := old.members[0].Crawl(old.ctx, h.id)
+			must(next.members[0].Cancel(old.ctx, ledger.OwnWork, h.id))
+			c, err := old.members[0].Crawl(old.ctx, ledger.Latest, h.id)
 			if err == nil {
 				t.Errorf("the sets are cut from each other: %v; the old one shows the crawl as %s", cut, c.Record.GetState())
 			}
@@ -109,11 +110,11 @@ func TestAnOverriddenCoordinatorThatIsCutFromTheStoreStopsWhenTheOthersBootstrap
 		next := old.another()
 		next.startAll()
 		next.awaitService()
-		must(next.members[0].Cancel(old.ctx, h.id))
+		must(next.members[0].Cancel(old.ctx, ledger.OwnWork, h.id))
 		if _, err := old.members[0].Renew(old.ctx, &wire.RenewRequest{Lease: &wire.Lease{Id: "w", Name: "w", Slots: 8}}); err == nil {
 			t.Error("it still renews leases")
 		}
-		if c, err := old.members[0].Crawl(old.ctx, h.id); err == nil {
+		if c, err := old.members[0].Crawl(old.ctx, ledger.Latest, h.id); err == nil {
 			t.Errorf("it shows a cancelled crawl as %s", c.Record.State)
 		}
 	})
@@ -127,8 +128,8 @@ func TestAReplacedSetAcknowledgesNoChange(t *testing.T) {
 		time.Sleep(5250 * time.Millisecond) // It has stored everything, and has just had an answer.
 		old.another().startAll()
 		time.Sleep(100 * time.Millisecond) // The epoch is closed, and the old set has yet to ask.
-		must(old.members[0].Cancel(old.ctx, h.id))
-		if old.members[0].Confirm(old.ctx) == nil {
+		must(old.members[0].Cancel(old.ctx, ledger.OwnWork, h.id))
+		if old.members[0].Confirm(old.ctx, ledger.OwnWork) == nil {
 			t.Error("a cancel that the new set lacks would be answered")
 		}
 	})
@@ -158,14 +159,14 @@ func TestASetThatIsCutFromTheStoreStopsOnceItsSuccessorsCanReachIt(t *testing.T)
 		next.bootstrapping.FormerStopped = true // The operator is wrong, and nothing can tell the old set yet.
 		next.startAll()
 		next.awaitService()
-		must(next.members[0].Cancel(old.ctx, h.id))
+		must(next.members[0].Cancel(old.ctx, ledger.OwnWork, h.id))
 		time.Sleep(time.Minute)
 		old.network.cut.Store(false)
 		time.Sleep(time.Minute)
-		if c, err := old.members[0].Crawl(old.ctx, h.id); err == nil {
+		if c, err := old.members[0].Crawl(old.ctx, ledger.Latest, h.id); err == nil {
 			t.Errorf("it shows a cancelled crawl as %s", c.Record.State)
 		}
-		if _, err := old.members[0].Suspend(old.ctx, h.id, ""); err == nil && old.members[0].Confirm(old.ctx) == nil {
+		if _, err := old.members[0].Suspend(old.ctx, ledger.OwnWork, h.id, ""); err == nil && old.members[0].Confirm(old.ctx, ledger.OwnWork) == nil {
 			t.Error("it confirms a change that its successors will never have")
 		}
 	})
@@ -184,7 +185,7 @@ func TestASetAnswersUsersForTwoMinutesWithoutTheStore(t *testing.T) {
 			for i, m := range s.members {
 				if away, answers := time.Since(cut), m.CheckContact() == nil; answers && away > backup.Lease || !answers && away < backup.Lease-time.Second {
 					t.Fatalf("after %v, coordinator %d answers users: %v", away, i, answers)
-				} else if err := m.CheckHealth(s.ctx); err != nil {
+				} else if err := m.CheckHealth(s.ctx, ledger.Latest); err != nil {
 					t.Fatalf("after %v, coordinator %d is unhealthy: %v", away, i, err)
 				}
 			}

@@ -30,7 +30,7 @@ func (s *set) restartBehindAFinish(h *holding) *member {
 
 func (s *set) mustBeRunning(h *holding) {
 	s.Helper()
-	if c := must(s.members[0].Crawl(s.ctx, h.id)); c.Record.State != string(crawl.Running) {
+	if c := must(s.members[0].Crawl(s.ctx, ledger.Latest, h.id)); c.Record.State != string(crawl.Running) {
 		s.Fatalf("the crawl is shown as %s", c.Record.State)
 	}
 }
@@ -38,7 +38,7 @@ func (s *set) mustBeRunning(h *holding) {
 func TestARestartedCoordinatorsListLacksNoCrawlThatIsShownAsRunning(t *testing.T) {
 	simulate(t, func(s *set) {
 		h := s.submit()
-		page, _, err := s.restartBehindAFinish(h).Crawls(s.ctx, ledger.Query{State: crawl.Running, Limit: 10})
+		page, _, err := s.restartBehindAFinish(h).Crawls(s.ctx, ledger.Latest, ledger.Query{State: crawl.Running, Limit: 10})
 		if err != nil && !errors.Is(err, ledger.ErrUnavailable) {
 			t.Fatal(err)
 		}
@@ -104,7 +104,7 @@ func TestARestartedCoordinatorLearnsToShowWhatTheOthersDo(t *testing.T) {
 		"it was paused, and is changed": {
 			before: func(s *set, h *holding) { s.save(h, wire.Ending_PAUSE) },
 			during: func(s *set, h *holding) {
-				must(s.members[0].Edit(s.ctx, h.id, "", func(spec *crawl.Spec) error { spec.Weight++; return nil }))
+				must(s.members[0].Edit(s.ctx, ledger.OwnWork, h.id, "", func(spec *crawl.Spec) error { spec.Weight++; return nil }))
 			},
 			shown: crawl.Paused, saved: 4,
 		},
@@ -129,7 +129,7 @@ func TestARestartedCoordinatorLearnsToShowWhatTheOthersDo(t *testing.T) {
 				}
 				s.mendStore()
 				time.Sleep(5 * time.Second)
-				if got := must(s.members[0].Crawl(s.ctx, h.id)).Head.Position.Saved; got != h.saved {
+				if got := must(s.members[0].Crawl(s.ctx, ledger.Latest, h.id)).Head.Position.Saved; got != h.saved {
 					t.Errorf("in the end it shows %d pages of %d", got, h.saved)
 				}
 			})

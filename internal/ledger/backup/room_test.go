@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/backup"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
 	"github.com/harborlight/fairshare/internal/store"
@@ -27,7 +28,7 @@ func TestCoordinatorsThatBootstrapOnAFullOrWrongStoreWaitAndSaySo(t *testing.T) 
 				s.bootstrapWith(s.kv.Disk(), faults)
 				time.Sleep(5 * time.Second)
 			}
-			if s.members[0].Sync(s.ctx) == nil || s.hasStopped() || !s.logged.has(words) {
+			if s.members[0].Sync(s.ctx, ledger.Latest) == nil || s.hasStopped() || !s.logged.has(words) {
 				t.Errorf("they serve, have stopped, or have not said %q", words)
 			}
 			s.mendStore()
@@ -59,7 +60,7 @@ func TestALedgerStoreLeadsOutOfAFullStoreAndCannotBeForgotten(t *testing.T) {
 			s.wrap = nil
 			s.restart(old)
 			time.Sleep(time.Minute)
-			if s.members[0].Sync(s.ctx) == nil || !s.logged.has("needs --ledger-store") {
+			if s.members[0].Sync(s.ctx, ledger.Latest) == nil || !s.logged.has("needs --ledger-store") {
 				t.Fatalf("on %s disks, coordinators without the ledger's store serve, or do not say why not", disks)
 			}
 			s.wrap = withLedgerStore

@@ -23,9 +23,9 @@ func TestARunThatARestoreUndoesComesBackAsTheSameCrawl(t *testing.T) {
 		simulate(t, func(s *set) {
 			spec, due := crawl.DefaultSpec(), time.Now().Add(5*time.Second)
 			spec.Seeds = []string{"http://news.test/"}
-			id := must(s.members[0].CreateSchedule(s.ctx, "tenant", spec, "", "", &wire.ScheduleRecord{Cron: "@yearly", Timezone: "UTC"}, due)).ID
+			id := must(s.members[0].CreateSchedule(s.ctx, ledger.OwnWork, "tenant", spec, "", "", &wire.ScheduleRecord{Cron: "@yearly", Timezone: "UTC"}, due)).ID
 			run := func() string {
-				return must(ledger.Read(s.ctx, s.members[0].Ledger, func(state *rules.State) (ledger.Schedule, error) { return state.Schedules.Get(id) })).Runs.Crawl
+				return must(ledger.Read(s.ctx, s.members[0].Ledger, ledger.Latest, func(state *rules.State) (ledger.Schedule, error) { return state.Schedules.Get(id) })).Runs.Crawl
 			}
 			s.lead()
 			time.Sleep(time.Until(due.Add(after)))
@@ -39,7 +39,7 @@ func TestARunThatARestoreUndoesComesBackAsTheSameCrawl(t *testing.T) {
 			}
 			s.lead()
 			time.Sleep(5 * time.Second)
-			crawls, _, err := s.members[0].Crawls(s.ctx, ledger.Query{Limit: 10})
+			crawls, _, err := s.members[0].Crawls(s.ctx, ledger.Latest, ledger.Query{Limit: 10})
 			if err != nil || len(crawls) != 1 || crawls[0].ID != run() || seen != "" && run() != seen {
 				s.Errorf("with an outage from %v: users saw the run %q, and now %q, of %d crawls (%v)", after, seen, run(), len(crawls), err)
 			}
@@ -54,7 +54,7 @@ func TestARunThatHasWaitedForTheStoreGetsAnIDOfItsOwnTime(t *testing.T) {
 	simulate(t, func(s *set) {
 		spec := crawl.DefaultSpec()
 		spec.Seeds = []string{"http://news.test/"}
-		id := must(s.members[0].CreateSchedule(s.ctx, "tenant", spec, "", "", &wire.ScheduleRecord{Cron: "@yearly", Timezone: "UTC"}, time.Now().Add(time.Minute))).ID
+		id := must(s.members[0].CreateSchedule(s.ctx, ledger.OwnWork, "tenant", spec, "", "", &wire.ScheduleRecord{Cron: "@yearly", Timezone: "UTC"}, time.Now().Add(time.Minute))).ID
 		s.lead()
 		s.cutStore()
 		time.Sleep(5 * time.Minute)
@@ -62,7 +62,7 @@ func TestARunThatHasWaitedForTheStoreGetsAnIDOfItsOwnTime(t *testing.T) {
 		time.Sleep(time.Second)
 		s.mendStore()
 		time.Sleep(5 * time.Second)
-		if run := must(ledger.Read(s.ctx, s.members[0].Ledger, func(state *rules.State) (ledger.Schedule, error) { return state.Schedules.Get(id) })).Runs.Crawl; run <= earlier {
+		if run := must(ledger.Read(s.ctx, s.members[0].Ledger, ledger.Latest, func(state *rules.State) (ledger.Schedule, error) { return state.Schedules.Get(id) })).Runs.Crawl; run <= earlier {
 			s.Errorf("the run %q does not sort after %s", run, earlier)
 		}
 	})

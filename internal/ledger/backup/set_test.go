@@ -160,7 +160,7 @@ func (s *set) awaitService() {
 	s.Helper()
 	deadline := time.Now().Add(time.Minute)
 	for _, m := range s.members {
-		for ; m.Sync(s.ctx) != nil; time.Sleep(10 * time.Millisecond) {
+		for ; m.Sync(s.ctx, ledger.Latest) != nil; time.Sleep(10 * time.Millisecond) {
 			if time.Now().After(deadline) {
 				s.Fatal("the ledger does not serve")
 			}
@@ -170,7 +170,7 @@ func (s *set) awaitService() {
 
 // serves reports whether any coordinator does at this moment.
 func (s *set) serves() bool {
-	return slices.ContainsFunc(s.members[:], func(m *member) bool { return m.CheckHealth(s.ctx) == nil })
+	return slices.ContainsFunc(s.members[:], func(m *member) bool { return m.CheckHealth(s.ctx, ledger.Latest) == nil })
 }
 
 func (s *set) setStoreFault(fault storetest.Fault, members ...*member) {
@@ -215,7 +215,7 @@ func (s *set) submit() *holding {
 	spec.Seeds = []string{"http://news.test/"}
 	reply := must(l.Renew(s.ctx, &wire.RenewRequest{Lease: &wire.Lease{Id: "w", Name: "w", Slots: 8}, First: true}))
 	c := must(l.Submit(s.ctx, "tenant", spec, ""))
-	l.Confirm(s.ctx)
+	l.Confirm(s.ctx, ledger.OwnWork)
 	return &holding{id: c.ID, token: c.Head.Token, epoch: reply.Epoch, version: c.Version}
 }
 
@@ -245,12 +245,12 @@ func (s *set) saveMany(h *holding, pages int) {
 func (s *set) wantShown(h *holding, state crawl.State, saved int64) {
 	s.Helper()
 	for i, m := range s.members {
-		c, err := m.Crawl(s.ctx, h.id)
+		c, err := m.Crawl(s.ctx, ledger.Latest, h.id)
 		if err != nil || c.Head.Position.Saved != saved || c.Record.State != string(state) {
 			s.Fatalf("coordinator %d shows %v, %v, %v; want %s with %d pages", i, c.Record, c.Head, err, state, saved)
 		}
 		for _, listed := range []crawl.State{crawl.Running, crawl.Paused, crawl.Finished} {
-			page, _, err := m.Crawls(s.ctx, ledger.Query{State: listed, Limit: 10})
+			page, _, err := m.Crawls(s.ctx, ledger.Latest, ledger.Query{State: listed, Limit: 10})
 			if err != nil || slices.ContainsFunc(page, func(c ledger.Crawl) bool { return c.ID == h.id }) != (listed == state) {
 				s.Fatalf("coordinator %d lists as %s: %v, %v", i, listed, page, err)
 			}

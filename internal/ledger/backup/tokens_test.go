@@ -16,7 +16,7 @@ func TestARestoreKeepsNamedTokensAndBringsNoneBack(t *testing.T) {
 		t.Run(disks, func(t *testing.T) {
 			simulate(t, func(s *set) {
 				create := func() (id, secret string) {
-					token, secret, err := s.members[0].CreateToken(s.ctx, &wire.TokenRecord{Tenant: "library"}, nil, "")
+					token, secret, err := s.members[0].CreateToken(s.ctx, ledger.OwnWork, &wire.TokenRecord{Tenant: "library"}, nil, "")
 					return must(token, err).Id, secret
 				}
 				id, deleted := create()
@@ -24,21 +24,21 @@ func TestARestoreKeepsNamedTokensAndBringsNoneBack(t *testing.T) {
 				_, kept := create()
 				s.cutStore()
 				for range 2 { // The second try finds it gone.
-					if err := cmp.Or(s.members[0].Ledger.Update(s.ctx, func(state *rules.State, tx *rules.Tx) error {
+					if err := cmp.Or(s.members[0].Ledger.Update(s.ctx, ledger.OwnWork, func(state *rules.State, tx *rules.Tx) error {
 						state.Accounts.DeleteToken(tx, "library", id)
 						return nil
-					}), s.members[0].Confirm(s.ctx)); !errors.Is(err, ledger.ErrUnconfirmed) {
+					}), s.members[0].Confirm(s.ctx, ledger.OwnWork)); !errors.Is(err, ledger.ErrUnconfirmed) {
 						t.Errorf("a deletion that a restore would undo: %v", err)
 					}
 				}
-				if _, err := s.members[1].Authenticate(s.ctx, deleted); !errors.Is(err, ledger.ErrNoToken) {
+				if _, err := s.members[1].Authenticate(s.ctx, ledger.Latest, deleted); !errors.Is(err, ledger.ErrNoToken) {
 					t.Errorf("the deleted token, while the store is away: %v", err)
 				}
 				s.mendStore()
-				if err := cmp.Or(s.members[0].Ledger.Update(s.ctx, func(state *rules.State, tx *rules.Tx) error {
+				if err := cmp.Or(s.members[0].Ledger.Update(s.ctx, ledger.OwnWork, func(state *rules.State, tx *rules.Tx) error {
 					state.Accounts.DeleteToken(tx, "library", id)
 					return nil
-				}), s.members[0].Confirm(s.ctx)); err != nil {
+				}), s.members[0].Confirm(s.ctx, ledger.OwnWork)); err != nil {
 					t.Fatal(err)
 				}
 				if disks == "empty" {
@@ -46,8 +46,8 @@ func TestARestoreKeepsNamedTokensAndBringsNoneBack(t *testing.T) {
 				}
 				s.restart(old)
 				s.awaitService()
-				must(s.members[1].Authenticate(s.ctx, kept))
-				if _, err := s.members[1].Authenticate(s.ctx, deleted); !errors.Is(err, ledger.ErrNoToken) {
+				must(s.members[1].Authenticate(s.ctx, ledger.Latest, kept))
+				if _, err := s.members[1].Authenticate(s.ctx, ledger.Latest, deleted); !errors.Is(err, ledger.ErrNoToken) {
 					t.Errorf("the deleted token, after the restore: %v", err)
 				}
 			})

@@ -32,11 +32,11 @@ func (s *set) finishUnseen(h *holding, term *ledger.Term) {
 func (s *set) changeTo(state crawl.State, h *holding) (ledger.Crawl, error) {
 	switch l := s.members[1]; state {
 	case crawl.Suspended:
-		return l.Suspend(s.ctx, h.id, "")
+		return l.Suspend(s.ctx, ledger.OwnWork, h.id, "")
 	case crawl.Cancelled:
-		return l.Cancel(s.ctx, h.id)
+		return l.Cancel(s.ctx, ledger.OwnWork, h.id)
 	default:
-		return l.Edit(s.ctx, h.id, "", func(*crawl.Spec) error { return nil })
+		return l.Edit(s.ctx, ledger.OwnWork, h.id, "", func(*crawl.Spec) error { return nil })
 	}
 }
 
@@ -44,7 +44,7 @@ func TestACrawlThatIsShownAsRunningCanBeStoppedWhileTheStoreIsAway(t *testing.T)
 	for state, want := range map[crawl.State]string{crawl.Suspended: "running suspended", crawl.Cancelled: "running cancelled", crawl.Running: "running"} {
 		simulate(t, func(s *set) {
 			l := s.members[0]
-			hook := must(l.CreateWebhook(s.ctx, "tenant", &wire.Webhook{Url: "http://hooks.test/"}, ""))
+			hook := must(l.CreateWebhook(s.ctx, ledger.OwnWork, "tenant", &wire.Webhook{Url: "http://hooks.test/"}, ""))
 			h, term := s.submit(), must(l.Lead(s.ctx, "a"))
 			s.finishUnseen(h, term)
 			sent := make(chan string, 1)
@@ -71,10 +71,10 @@ func TestACrawlThatIsShownAsRunningCanBeStoppedWhileTheStoreIsAway(t *testing.T)
 			if got := <-sent; got != want {
 				t.Errorf("the webhook is sent %q, and not %q", got, want)
 			}
-			if len(must(l.Crawl(s.ctx, h.id)).Head.Position.Log) == 0 {
+			if len(must(l.Crawl(s.ctx, ledger.Latest, h.id)).Head.Position.Log) == 0 {
 				t.Errorf("the crawl is %s, and has no log to go on from", state)
 			}
-			if p := must(l.Crawl(s.ctx, h.id)).Head.Position; len(p.Skips)+len(p.Warnings) > 0 {
+			if p := must(l.Crawl(s.ctx, ledger.Latest, h.id)).Head.Position; len(p.Skips)+len(p.Warnings) > 0 {
 				t.Errorf("the crawl is %s, and has kept what its finish counted: %v", state, p)
 			}
 		})
@@ -114,14 +114,14 @@ func TestARunWhoseFinishIsTakenBackIsNotItsSchedulesBase(t *testing.T) {
 			s.submit() // so that there is a worker
 			term := must(l.Lead(s.ctx, "a"))
 			s.tasks.Go(func() { _ = term.Run(s.ctx) })
-			id := must(l.CreateSchedule(s.ctx, "tenant", spec, "", "", &wire.ScheduleRecord{Cron: "* * * * *", Timezone: "UTC", Dedup: true}, time.Now())).ID
+			id := must(l.CreateSchedule(s.ctx, ledger.OwnWork, "tenant", spec, "", "", &wire.ScheduleRecord{Cron: "* * * * *", Timezone: "UTC", Dedup: true}, time.Now())).ID
 			time.Sleep(time.Second)
-			h := &holding{id: must(ledger.Read(s.ctx, l.Ledger, func(state *rules.State) (ledger.Schedule, error) { return state.Schedules.Get(id) })).Runs.Crawl}
+			h := &holding{id: must(ledger.Read(s.ctx, l.Ledger, ledger.Latest, func(state *rules.State) (ledger.Schedule, error) { return state.Schedules.Get(id) })).Runs.Crawl}
 			s.follow(h)
 			s.finishUnseen(h, term)
-			before := must(ledger.Read(s.ctx, l.Ledger, func(state *rules.State) (ledger.Schedule, error) { return state.Schedules.Get(id) })).Runs.Base
+			before := must(ledger.Read(s.ctx, l.Ledger, ledger.Latest, func(state *rules.State) (ledger.Schedule, error) { return state.Schedules.Get(id) })).Runs.Base
 			must(s.changeTo(state, h))
-			if after := must(ledger.Read(s.ctx, l.Ledger, func(state *rules.State) (ledger.Schedule, error) { return state.Schedules.Get(id) })).Runs.Base; before != h.id || after != "" {
+			if after := must(ledger.Read(s.ctx, l.Ledger, ledger.Latest, func(state *rules.State) (ledger.Schedule, error) { return state.Schedules.Get(id) })).Runs.Base; before != h.id || after != "" {
 				t.Errorf("the base was %q, and is %q once the run is %s", before, after, state)
 			}
 		})

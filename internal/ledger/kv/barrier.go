@@ -45,39 +45,16 @@ func newBarriers() *barriers {
 	}
 }
 
-type pollKey struct{}
-
-// A poll is one request that changes nothing.
-type poll struct {
+// A Poll is one request that changes nothing. Its barriers may wait a little longer, so that more requests share each one.
+type Poll struct {
+	// Hurried is for a request that others of its client wait for, one after another. It does not wait longer.
+	Hurried bool
 	synced  atomic.Bool
-	hurried bool
-}
-
-// Polling marks the context of one request that changes nothing. Its calls of Sync may
-// wait a little longer, so that more of them share a barrier.
-func Polling(ctx context.Context) context.Context {
-	return context.WithValue(ctx, pollKey{}, new(poll))
-}
-
-// Hurried is Polling for a request that others of its client wait for, one after another. It does not wait longer.
-func Hurried(ctx context.Context) context.Context {
-	return context.WithValue(ctx, pollKey{}, &poll{hurried: true})
 }
 
 // SkipNextSync spares a poll that has just passed a barrier its next one. The answer is
 // still linearizable, because that barrier began after the request did.
-func SkipNextSync(ctx context.Context) {
-	if p, polling := ctx.Value(pollKey{}).(*poll); polling {
-		p.synced.Store(true)
-	}
-}
-
-// Synced is SkipNextSync for one call that is part of any request. The caller knows that a barrier has passed since that request began.
-func Synced(ctx context.Context) context.Context {
-	ctx = Polling(ctx)
-	SkipNextSync(ctx)
-	return ctx
-}
+func (p *Poll) SkipNextSync() { p.synced.Store(true) }
 
 // CheckQuorum fails if barriers have been failing for a while.
 func (b *barriers) CheckQuorum() error {
@@ -96,17 +73,16 @@ func (b *barriers) SyncedSince(t time.Time) bool {
 	return b.passed.After(t)
 }
 
-// Sync waits until the mirror includes every write that was acknowledged before the call,
-// or before the poll that the call is part of.
-func (b *barriers) Sync(ctx context.Context) error {
-	p, polling := ctx.Value(pollKey{}).(*poll)
+// Sync waits until the mirror includes every write that was acknowledged before the call.
+func (b *barriers) Sync(ctx context.Context) error { return b.await(ctx, b.urgent) }
+
+// SyncFor waits until the mirror includes every write that was acknowledged before a poll began. Without a poll it is Sync.
+func (b *barriers) SyncFor(ctx context.Context, p *Poll) error {
 	switch {
-	case !polling:
-		return b.await(ctx, b.urgent)
-	case p.synced.Swap(false):
+	case p != nil && p.synced.Swap(false):
 		return nil
-	case p.hurried:
-		return b.await(ctx, b.urgent)
+	case p == nil || p.Hurried:
+		return b.Sync(ctx)
 	}
 	return b.await(ctx, b.polled)
 }

@@ -23,8 +23,8 @@ func (s *Service) addClusterRoutes(r *httpapi.Router) {
 		Summary: "Show the cluster's capacity and its live workers and renderers"}, s.cluster)
 }
 
-func (s *Service) health(ctx context.Context, _ httpapi.Caller, _ *struct{}) (*httpapi.Reply[api.Health], error) {
-	if s.cfg.Ledger.CheckHealth(ctx) != nil {
+func (s *Service) health(ctx context.Context, caller httpapi.Caller, _ *struct{}) (*httpapi.Reply[api.Health], error) {
+	if s.cfg.Ledger.CheckHealth(ctx, caller.Consistency) != nil {
 		// This is routine while starting, and anyone may ask, so it is neither logged nor explained.
 		return nil, httpapi.ErrUnavailable
 	}
@@ -39,18 +39,18 @@ func (s *Service) whoAmI(ctx context.Context, caller httpapi.Caller, _ *struct{}
 	if caller.Tenant == api.OperatorTenant {
 		return httpapi.ReplyWith(me, nil)
 	}
-	tenant, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) (ledger.Tenant, error) { return state.Accounts.Tenant(caller.Tenant) })
+	tenant, err := ledger.Read(ctx, s.cfg.Ledger, caller.Consistency, func(state *rules.State) (ledger.Tenant, error) { return state.Accounts.Tenant(caller.Tenant) })
 	me.Limits, me.Use = publicLimits(tenant.Record.GetLimits()), new(s.useOf(tenant))
 	return httpapi.ReplyWith(me, err)
 }
 
-func (s *Service) cluster(ctx context.Context, _ httpapi.Caller, _ *struct{}) (*httpapi.Reply[api.Cluster], error) {
-	return httpapi.ReplyWith(s.Cluster(ctx))
+func (s *Service) cluster(ctx context.Context, caller httpapi.Caller, _ *struct{}) (*httpapi.Reply[api.Cluster], error) {
+	return httpapi.ReplyWith(s.Cluster(ctx, caller.Consistency))
 }
 
 // Cluster describes the live workers.
-func (s *Service) Cluster(ctx context.Context) (api.Cluster, error) {
-	c, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) (ledger.Cluster, error) { return state.Workers.Cluster(), nil })
+func (s *Service) Cluster(ctx context.Context, consistency ledger.Consistency) (api.Cluster, error) {
+	c, err := ledger.Read(ctx, s.cfg.Ledger, consistency, func(state *rules.State) (ledger.Cluster, error) { return state.Workers.Cluster(), nil })
 	leader, _ := ledger.View2(s.cfg.Ledger, (*rules.Workers).Leader)
 	cluster := api.Cluster{
 		MaxRunning: c.MaxRunning, Running: c.Running, Queued: c.Queued, Leader: s.cfg.Names[leader],

@@ -63,14 +63,14 @@ func canMatch(name string) bool {
 }
 
 // storedNames returns the names under which a host has a politeness. Earlier releases kept a final dot.
-func (s *Service) storedNames(ctx context.Context, host string) ([]string, error) {
-	err := s.cfg.Ledger.Sync(ctx)
+func (s *Service) storedNames(ctx context.Context, consistency ledger.Consistency, host string) ([]string, error) {
+	err := s.cfg.Ledger.Sync(ctx, consistency)
 	hosts, _ := ledger.View2(s.cfg.Ledger, (*rules.Hosts).List)
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(hosts)), func(name string) bool { return gate.HostName(name) != host }), err
 }
 
-func (s *Service) listHosts(ctx context.Context, _ httpapi.Caller, _ *struct{}) (*httpapi.Reply[api.HostList], error) {
-	if err := s.cfg.Ledger.Sync(ctx); err != nil {
+func (s *Service) listHosts(ctx context.Context, caller httpapi.Caller, _ *struct{}) (*httpapi.Reply[api.HostList], error) {
+	if err := s.cfg.Ledger.Sync(ctx, caller.Consistency); err != nil {
 		return nil, err
 	}
 	hosts, _ := ledger.View2(s.cfg.Ledger, (*rules.Hosts).List)
@@ -87,7 +87,7 @@ type setHostInput struct {
 	Body        api.HostRequest
 }
 
-func (s *Service) setHost(ctx context.Context, _ httpapi.Caller, in *setHostInput) (*httpapi.Reply[api.HostPolicy], error) {
+func (s *Service) setHost(ctx context.Context, caller httpapi.Caller, in *setHostInput) (*httpapi.Reply[api.HostPolicy], error) {
 	host, err := in.name()
 	if err != nil {
 		return nil, err
@@ -99,7 +99,7 @@ func (s *Service) setHost(ctx context.Context, _ httpapi.Caller, in *setHostInpu
 	if err != nil {
 		return nil, err
 	}
-	err = s.cfg.Ledger.EditHost(ctx, []string{host}, func(old *wire.HostRecord) (*wire.HostRecord, error) {
+	err = s.cfg.Ledger.EditHost(ctx, caller.Call, []string{host}, func(old *wire.HostRecord) (*wire.HostRecord, error) {
 		if old != nil && in.IfNoneMatch != "" {
 			return nil, fmt.Errorf("%w: %s has a politeness already; change that", ledger.ErrConflict, host)
 		}
@@ -125,11 +125,11 @@ func (s *Service) updateHost(ctx context.Context, caller httpapi.Caller, in *upd
 	if err != nil {
 		return nil, err
 	}
-	names, err := s.storedNames(ctx, host)
+	names, err := s.storedNames(ctx, caller.Consistency, host)
 	if err != nil {
 		return nil, err
 	}
-	err = s.cfg.Ledger.EditHost(ctx, names, func(old *wire.HostRecord) (*wire.HostRecord, error) {
+	err = s.cfg.Ledger.EditHost(ctx, caller.Call, names, func(old *wire.HostRecord) (*wire.HostRecord, error) {
 		if old == nil {
 			return nil, fmt.Errorf("host policy %w", ledger.ErrNotFound)
 		}
@@ -143,32 +143,32 @@ func (s *Service) updateHost(ctx context.Context, caller httpapi.Caller, in *upd
 	return s.getHost(ctx, caller, &in.HostPath)
 }
 
-func (s *Service) getHost(ctx context.Context, _ httpapi.Caller, in *HostPath) (*httpapi.Reply[api.HostPolicy], error) {
+func (s *Service) getHost(ctx context.Context, caller httpapi.Caller, in *HostPath) (*httpapi.Reply[api.HostPolicy], error) {
 	host, err := in.name()
 	if err != nil {
 		return nil, err
 	}
-	names, err := s.storedNames(ctx, host)
+	names, err := s.storedNames(ctx, caller.Consistency, host)
 	if err != nil {
 		return nil, err
 	}
-	record, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) (*wire.HostRecord, error) { return state.Hosts.Get(append(names, host)[0]) })
+	record, err := ledger.Read(ctx, s.cfg.Ledger, caller.Consistency, func(state *rules.State) (*wire.HostRecord, error) { return state.Hosts.Get(append(names, host)[0]) })
 	return httpapi.ReplyWith(describeHost(host, record), err)
 }
 
-func (s *Service) deleteHost(ctx context.Context, _ httpapi.Caller, in *HostPath) (*struct{}, error) {
+func (s *Service) deleteHost(ctx context.Context, caller httpapi.Caller, in *HostPath) (*struct{}, error) {
 	host, err := in.name()
 	if err != nil {
 		return nil, err
 	}
-	names, err := s.storedNames(ctx, host)
+	names, err := s.storedNames(ctx, caller.Consistency, host)
 	if err != nil {
 		return nil, err
 	}
 	if len(names) == 0 {
 		return nil, fmt.Errorf("host policy %w", ledger.ErrNotFound)
 	}
-	return nil, s.cfg.Ledger.EditHost(ctx, names, func(*wire.HostRecord) (*wire.HostRecord, error) { return nil, nil })
+	return nil, s.cfg.Ledger.EditHost(ctx, caller.Call, names, func(*wire.HostRecord) (*wire.HostRecord, error) { return nil, nil })
 }
 
 func describeHost(host string, record *wire.HostRecord) api.HostPolicy {

@@ -57,12 +57,12 @@ func (s *Service) createTenant(ctx context.Context, caller httpapi.Caller, in *c
 	limits := defaultLimits()
 	in.Body.ApplyTo(&limits)
 	content, _ := json.Marshal([]any{"tenant", in.Body}) // it came as JSON
-	token, err := s.cfg.Ledger.CreateTenantOnce(ctx, in.Body.Name, storedLimits(limits), caller.Asking(string(content)).Key)
+	token, err := s.cfg.Ledger.CreateTenantOnce(ctx, caller.Call, in.Body.Name, storedLimits(limits), caller.Asking(string(content)).Key)
 	return httpapi.ReplyWith(api.Credentials{Name: in.Body.Name, Token: token}, err)
 }
 
-func (s *Service) listTenants(ctx context.Context, _ httpapi.Caller, _ *struct{}) (*httpapi.Reply[api.TenantList], error) {
-	all, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) ([]ledger.Tenant, error) { return state.Accounts.Tenants(), nil })
+func (s *Service) listTenants(ctx context.Context, caller httpapi.Caller, _ *struct{}) (*httpapi.Reply[api.TenantList], error) {
+	all, err := ledger.Read(ctx, s.cfg.Ledger, caller.Consistency, func(state *rules.State) ([]ledger.Tenant, error) { return state.Accounts.Tenants(), nil })
 	list := api.TenantList{Tenants: make([]api.Tenant, len(all))}
 	for i, tenant := range all {
 		list.Tenants[i] = s.describeTenant(tenant)
@@ -70,8 +70,8 @@ func (s *Service) listTenants(ctx context.Context, _ httpapi.Caller, _ *struct{}
 	return httpapi.ReplyWith(list, err)
 }
 
-func (s *Service) getTenant(ctx context.Context, _ httpapi.Caller, in *TenantPath) (*httpapi.Reply[api.Tenant], error) {
-	tenant, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) (ledger.Tenant, error) { return state.Accounts.Tenant(in.Name) })
+func (s *Service) getTenant(ctx context.Context, caller httpapi.Caller, in *TenantPath) (*httpapi.Reply[api.Tenant], error) {
+	tenant, err := ledger.Read(ctx, s.cfg.Ledger, caller.Consistency, func(state *rules.State) (ledger.Tenant, error) { return state.Accounts.Tenant(in.Name) })
 	if err != nil {
 		return nil, err
 	}
@@ -84,7 +84,7 @@ type updateTenantInput struct {
 }
 
 func (s *Service) updateTenant(ctx context.Context, caller httpapi.Caller, in *updateTenantInput) (*httpapi.Reply[api.Tenant], error) {
-	err := s.cfg.Ledger.Update(ctx, func(state *rules.State, t *rules.Tx) error {
+	err := s.cfg.Ledger.Update(ctx, caller.Call, func(state *rules.State, t *rules.Tx) error {
 		return state.Accounts.SetLimits(t, in.Name, func(stored *wire.TenantLimits) *wire.TenantLimits {
 			limits := publicLimits(stored)
 			in.Body.ApplyTo(&limits)
@@ -97,21 +97,21 @@ func (s *Service) updateTenant(ctx context.Context, caller httpapi.Caller, in *u
 	return s.getTenant(ctx, caller, &in.TenantPath)
 }
 
-func (s *Service) rotateToken(ctx context.Context, _ httpapi.Caller, in *TenantPath) (*httpapi.Reply[api.Credentials], error) {
-	token, err := s.cfg.Ledger.RotateToken(ctx, in.Name)
+func (s *Service) rotateToken(ctx context.Context, caller httpapi.Caller, in *TenantPath) (*httpapi.Reply[api.Credentials], error) {
+	token, err := s.cfg.Ledger.RotateToken(ctx, caller.Call, in.Name)
 	return httpapi.ReplyWith(api.Credentials{Name: in.Name, Token: token}, err)
 }
 
-func (s *Service) revokeToken(ctx context.Context, _ httpapi.Caller, in *TenantPath) (*struct{}, error) {
-	return nil, s.cfg.Ledger.Update(ctx, func(state *rules.State, t *rules.Tx) error { return state.Accounts.SetToken(t, in.Name, nil) })
+func (s *Service) revokeToken(ctx context.Context, caller httpapi.Caller, in *TenantPath) (*struct{}, error) {
+	return nil, s.cfg.Ledger.Update(ctx, caller.Call, func(state *rules.State, t *rules.Tx) error { return state.Accounts.SetToken(t, in.Name, nil) })
 }
 
 // Account returns a tenant. The operator has no record, and gets one without bounds.
-func (s *Service) Account(ctx context.Context, tenant string) (ledger.Tenant, error) {
+func (s *Service) Account(ctx context.Context, consistency ledger.Consistency, tenant string) (ledger.Tenant, error) {
 	if tenant == api.OperatorTenant {
 		return ledger.Tenant{Name: tenant, Record: &wire.TenantRecord{Limits: storedLimits(unbounded())}}, nil
 	}
-	return ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) (ledger.Tenant, error) { return state.Accounts.Tenant(tenant) })
+	return ledger.Read(ctx, s.cfg.Ledger, consistency, func(state *rules.State) (ledger.Tenant, error) { return state.Accounts.Tenant(tenant) })
 }
 
 func (s *Service) describeTenant(t ledger.Tenant) api.Tenant {

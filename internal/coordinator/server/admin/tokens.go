@@ -45,7 +45,7 @@ func (s *Service) createToken(ctx context.Context, caller httpapi.Caller, in *cr
 	default:
 		token.ExpiresUnixMs = at.UnixMilli()
 	}
-	made, secret, err := s.cfg.Ledger.CreateToken(ctx, token, caller.Token, caller.Key)
+	made, secret, err := s.cfg.Ledger.CreateToken(ctx, caller.Call, token, caller.Token, caller.Key)
 	if errors.Is(err, ledger.ErrNoToken) {
 		return nil, httpapi.ErrUnauthorized
 	} else if err != nil {
@@ -61,7 +61,7 @@ func describeToken(t *wire.TokenRecord) api.Token {
 }
 
 func (s *Service) listTokens(ctx context.Context, caller httpapi.Caller, _ *struct{}) (*httpapi.Reply[api.TokenList], error) {
-	tokens, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) ([]*wire.TokenRecord, error) {
+	tokens, err := ledger.Read(ctx, s.cfg.Ledger, caller.Consistency, func(state *rules.State) ([]*wire.TokenRecord, error) {
 		return state.Accounts.Tokens(caller.Tenant), nil
 	})
 	list := api.TokenList{Tokens: []api.Token{}}
@@ -72,7 +72,7 @@ func (s *Service) listTokens(ctx context.Context, caller httpapi.Caller, _ *stru
 }
 
 func (s *Service) deleteToken(ctx context.Context, caller httpapi.Caller, in *httpapi.IDPath) (*struct{}, error) {
-	tokens, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) ([]*wire.TokenRecord, error) {
+	tokens, err := ledger.Read(ctx, s.cfg.Ledger, caller.Consistency, func(state *rules.State) ([]*wire.TokenRecord, error) {
 		return state.Accounts.Tokens(caller.Tenant), nil
 	})
 	if err != nil {
@@ -81,7 +81,7 @@ func (s *Service) deleteToken(ctx context.Context, caller httpapi.Caller, in *ht
 	if !slices.ContainsFunc(tokens, func(token *wire.TokenRecord) bool { return token.Id == in.ID }) {
 		return nil, ledger.ErrNoToken
 	}
-	return nil, s.cfg.Ledger.Update(ctx, func(state *rules.State, t *rules.Tx) error {
+	return nil, s.cfg.Ledger.Update(ctx, caller.Call, func(state *rules.State, t *rules.Tx) error {
 		state.Accounts.DeleteToken(t, caller.Tenant, in.ID)
 		return nil
 	})

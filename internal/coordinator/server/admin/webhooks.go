@@ -67,7 +67,7 @@ func (s *Service) CreateWebhook(ctx context.Context, caller httpapi.Caller, r ap
 	}
 	key := make([]byte, 32)
 	rand.Read(key)
-	hook, err := s.cfg.Ledger.CreateWebhook(ctx, caller.Tenant, &wire.Webhook{
+	hook, err := s.cfg.Ledger.CreateWebhook(ctx, caller.Call, caller.Tenant, &wire.Webhook{
 		Url: target, Events: r.Events, Secret: "whsec_" + base64.StdEncoding.EncodeToString(key), Created: time.Now().UnixNano(),
 	}, idempotencyKey)
 	if err != nil {
@@ -109,7 +109,7 @@ func (s *Service) describeWebhook(caller httpapi.Caller, hook ledger.Webhook) ap
 }
 
 func (s *Service) listWebhooks(ctx context.Context, caller httpapi.Caller, _ *struct{}) (*httpapi.Reply[api.WebhookList], error) {
-	hooks, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) ([]ledger.Webhook, error) {
+	hooks, err := ledger.Read(ctx, s.cfg.Ledger, caller.Consistency, func(state *rules.State) ([]ledger.Webhook, error) {
 		return state.Webhooks.List(caller.ListsFor("")), nil
 	})
 	list := api.WebhookList{Webhooks: []api.Webhook{}}
@@ -120,7 +120,7 @@ func (s *Service) listWebhooks(ctx context.Context, caller httpapi.Caller, _ *st
 }
 
 func (s *Service) ownedWebhook(ctx context.Context, caller httpapi.Caller, id string) (ledger.Webhook, error) {
-	hook, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) (ledger.Webhook, error) { return state.Webhooks.Get(id) })
+	hook, err := ledger.Read(ctx, s.cfg.Ledger, caller.Consistency, func(state *rules.State) (ledger.Webhook, error) { return state.Webhooks.Get(id) })
 	if err != nil || !caller.Sees(hook.Tenant) {
 		return ledger.Webhook{}, cmp.Or(err, ledger.ErrNoWebhook)
 	}
@@ -140,7 +140,7 @@ func (s *Service) deleteWebhook(ctx context.Context, caller httpapi.Caller, in *
 	if err != nil {
 		return nil, err
 	}
-	return nil, s.cfg.Ledger.Update(ctx, func(state *rules.State, t *rules.Tx) error {
+	return nil, s.cfg.Ledger.Update(ctx, caller.Call, func(state *rules.State, t *rules.Tx) error {
 		state.Webhooks.Delete(t, hook.Tenant, hook.Id)
 		return nil
 	})

@@ -57,25 +57,25 @@ func (s *Service) createBlock(ctx context.Context, caller httpapi.Caller, in *cr
 		if err := caller.MustBe(httpapi.Operator, "block for another tenant"); err != nil {
 			return nil, err
 		}
-		if _, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) (ledger.Tenant, error) { return state.Accounts.Tenant(block.Tenant) }); err != nil {
+		if _, err := ledger.Read(ctx, s.cfg.Ledger, caller.Consistency, func(state *rules.State) (ledger.Tenant, error) { return state.Accounts.Tenant(block.Tenant) }); err != nil {
 			return nil, err
 		}
 	}
-	if block, err = s.cfg.Ledger.CreateBlock(ctx, block, caller.Key); err != nil {
+	if block, err = s.cfg.Ledger.CreateBlock(ctx, caller.Call, block, caller.Key); err != nil {
 		return nil, err
 	}
-	return &httpapi.Created[api.Block]{Location: "/v1/blocks/" + block.Id, Body: s.describeCovering(ctx, block)}, nil
+	return &httpapi.Created[api.Block]{Location: "/v1/blocks/" + block.Id, Body: s.describeCovering(ctx, caller.Consistency, block)}, nil
 }
 
 // countTime is how long an answer waits for the count of what a block covers.
 const countTime = 3 * time.Second
 
 // describeCovering never fails, since the block holds whether or not its captures can be counted.
-func (s *Service) describeCovering(ctx context.Context, block *wire.Block) api.Block {
+func (s *Service) describeCovering(ctx context.Context, consistency ledger.Consistency, block *wire.Block) api.Block {
 	const mostCollections, capturesPerCall = 1000, 1000
 	ctx, cancel := context.WithTimeout(ctx, countTime)
 	defer cancel()
-	collections, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) ([]ledger.Collection, error) {
+	collections, err := ledger.Read(ctx, s.cfg.Ledger, consistency, func(state *rules.State) ([]ledger.Collection, error) {
 		return state.Collections.List(block.Tenant, "", mostCollections), nil
 	})
 	coverage, all := public.NewCoverage(block), err == nil && len(collections) < mostCollections
@@ -101,10 +101,10 @@ func (s *Service) aimBlock(ctx context.Context, caller httpapi.Caller, block *wi
 		block.Tenant, block.Url = cited.Tenant, cited.URL
 	}
 	if block.Tenant == "" && caller.Operator {
-		own, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) ([]ledger.Collection, error) {
+		own, err := ledger.Read(ctx, s.cfg.Ledger, caller.Consistency, func(state *rules.State) ([]ledger.Collection, error) {
 			return state.Collections.List(caller.Tenant, "", 1), nil
 		})
-		all, failure := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) ([]ledger.Collection, error) { return state.Collections.List("", "", 1), nil })
+		all, failure := ledger.Read(ctx, s.cfg.Ledger, caller.Consistency, func(state *rules.State) ([]ledger.Collection, error) { return state.Collections.List("", "", 1), nil })
 		if err = cmp.Or(err, failure); err != nil {
 			return err
 		} else if len(own) < len(all) {
@@ -121,7 +121,7 @@ func (s *Service) cited(ctx context.Context, caller httpapi.Caller, url string) 
 	if !ok || !cited.Elsewhere {
 		return cited, ok, nil
 	}
-	c, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) (ledger.Collection, error) {
+	c, err := ledger.Read(ctx, s.cfg.Ledger, caller.Consistency, func(state *rules.State) (ledger.Collection, error) {
 		return state.Collections.Get(cited.Tenant, cited.Collection)
 	})
 	if errors.Is(err, ledger.ErrNotFound) {
@@ -168,7 +168,7 @@ func describeBlock(b *wire.Block) api.Block {
 }
 
 func (s *Service) listBlocks(ctx context.Context, caller httpapi.Caller, _ *struct{}) (*httpapi.Reply[api.BlockList], error) {
-	if err := s.cfg.Ledger.Sync(ctx); err != nil {
+	if err := s.cfg.Ledger.Sync(ctx, caller.Consistency); err != nil {
 		return nil, err
 	}
 	list := api.BlockList{Blocks: []api.Block{}}
@@ -179,7 +179,7 @@ func (s *Service) listBlocks(ctx context.Context, caller httpapi.Caller, _ *stru
 }
 
 func (s *Service) ownedBlock(ctx context.Context, caller httpapi.Caller, id string) (*wire.Block, error) {
-	block, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) (*wire.Block, error) { return state.Accounts.Block(id) })
+	block, err := ledger.Read(ctx, s.cfg.Ledger, caller.Consistency, func(state *rules.State) (*wire.Block, error) { return state.Accounts.Block(id) })
 	if err != nil || !caller.Sees(block.Tenant) {
 		return nil, cmp.Or(err, ledger.ErrNoBlock)
 	}
@@ -191,7 +191,7 @@ func (s *Service) getBlock(ctx context.Context, caller httpapi.Caller, in *httpa
 	if err != nil {
 		return nil, err
 	}
-	return httpapi.ReplyWith(s.describeCovering(ctx, block), nil)
+	return httpapi.ReplyWith(s.describeCovering(ctx, caller.Consistency, block), nil)
 }
 
 func (s *Service) deleteBlock(ctx context.Context, caller httpapi.Caller, in *httpapi.IDPath) (*struct{}, error) {
@@ -199,7 +199,7 @@ func (s *Service) deleteBlock(ctx context.Context, caller httpapi.Caller, in *ht
 	if err != nil {
 		return nil, err
 	}
-	return nil, s.cfg.Ledger.Update(ctx, func(state *rules.State, t *rules.Tx) error {
+	return nil, s.cfg.Ledger.Update(ctx, caller.Call, func(state *rules.State, t *rules.Tx) error {
 		state.Accounts.DeleteBlock(t, block)
 		return nil
 	})
@@ -209,13 +209,13 @@ func (s *Service) setReleased(released bool) func(context.Context, httpapi.Calle
 	return func(ctx context.Context, caller httpapi.Caller, in *httpapi.CrawlPath) (*httpapi.Reply[api.Crawl], error) {
 		c, err := s.cfg.Owned.Crawl(ctx, caller, in.ID)
 		if errors.Is(err, ledger.ErrNoCrawl) {
-			if c, err = s.cfg.Catalog.Needed(ctx, caller.ListsFor(""), in.ID); err == nil && !ledger.Ask(s.cfg.Ledger, (*rules.Collections).LeavesCaptures, c) {
+			if c, err = s.cfg.Catalog.At(caller.Consistency).Needed(ctx, caller.ListsFor(""), in.ID); err == nil && !ledger.Ask(s.cfg.Ledger, (*rules.Collections).LeavesCaptures, c) {
 				err = ledger.ErrNoCrawl
 			}
 		}
 		if err == nil {
-			ledger.OnCrawlOf(ctx, c.Record.Tenant)
-			err = s.cfg.Ledger.Update(ctx, func(state *rules.State, t *rules.Tx) error {
+			caller.Call.OnCrawlOf(c.Record.Tenant)
+			err = s.cfg.Ledger.Update(ctx, caller.Call, func(state *rules.State, t *rules.Tx) error {
 				state.Accounts.SetReleased(t, c.ID, released)
 				return nil
 			})

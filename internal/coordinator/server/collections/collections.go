@@ -85,7 +85,7 @@ func (s *Service) CreateCollection(ctx context.Context, caller httpapi.Caller, r
 	if err := patchCollection(caller, record, r.CollectionPatch); err != nil {
 		return api.Collection{}, err
 	}
-	return s.describeCollection(s.cfg.Ledger.CreateCollection(ctx, record, idempotencyKey))
+	return s.describeCollection(s.cfg.Ledger.CreateCollection(ctx, caller.Call, record, idempotencyKey))
 }
 
 // Collection returns one of the caller's collections.
@@ -98,7 +98,7 @@ func (s *Service) getCollection(ctx context.Context, caller httpapi.Caller, in *
 }
 
 func (s *Service) listCollections(ctx context.Context, caller httpapi.Caller, query *api.CollectionQuery) (*httpapi.Reply[api.CollectionPage], error) {
-	all, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) ([]ledger.Collection, error) {
+	all, err := ledger.Read(ctx, s.cfg.Ledger, caller.Consistency, func(state *rules.State) ([]ledger.Collection, error) {
 		return state.Collections.List(caller.ListsFor(query.Tenant), query.Cursor, query.Limit+1), nil
 	})
 	page, size := api.CollectionPage{Collections: []api.Collection{}}, 0
@@ -127,7 +127,7 @@ func (s *Service) updateCollection(ctx context.Context, caller httpapi.Caller, i
 		return nil, err
 	}
 	tenant, key := in.Owner(caller), caller.Asking(string(content)).Key
-	return httpapi.ReplyWith(s.describeCollection(s.cfg.Ledger.EditCollection(ctx, tenant, in.Name, key, func(record *wire.CollectionRecord) error {
+	return httpapi.ReplyWith(s.describeCollection(s.cfg.Ledger.EditCollection(ctx, caller.Call, tenant, in.Name, key, func(record *wire.CollectionRecord) error {
 		return patchCollection(caller, record, in.Body)
 	})))
 }
@@ -142,5 +142,5 @@ func (s *Service) DeleteCollection(ctx context.Context, caller httpapi.Caller, p
 	if err != nil {
 		return err
 	}
-	return s.cfg.Catalog.DeleteCollection(ctx, c.Record)
+	return s.cfg.Catalog.At(caller.Consistency).DeleteCollection(ctx, caller.Call, c.Record)
 }

@@ -91,7 +91,7 @@ func (s *Service) importSpec(ctx context.Context, caller httpapi.Caller, collect
 	} else if len(name) > 1000 || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
 		return spec, 0, httpapi.Invalid("query.name", "it must be one short line of UTF-8")
 	}
-	tenant, err := s.cfg.Accounts.Account(ctx, caller.Tenant)
+	tenant, err := s.cfg.Accounts.Account(ctx, caller.Consistency, caller.Tenant)
 	if err != nil {
 		return spec, 0, err
 	}
@@ -177,19 +177,22 @@ func (s *Service) ImportFile(ctx context.Context, caller httpapi.Caller, in File
 	defer cancel()
 	err = imported.Store(arriving, s.cfg.Store, imported.FilePrefix(c.ID, 0)+"upload", body, file)
 
-	ctx, cancel = context.WithTimeout(ledger.Unattended(ctx), httpapi.CallTimeout)
+	caller.Call.GoOnUnattended()
+	ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), httpapi.CallTimeout)
 	defer cancel()
 	var made string
 	if err == nil { // The import may have been moved meanwhile.
 		err = s.cfg.AdminRules.CheckFeeding(ctx, caller, c.ID)
 	}
 	if err == nil {
-		if made, err = s.cfg.Ledger.CompleteUpload(ctx, caller.Tenant, c.ID, in.Key, file); errors.Is(err, ledger.ErrUnavailable) {
+		if made, err = s.cfg.Ledger.CompleteUpload(ctx, caller.Call, caller.Tenant, c.ID, in.Key, file); errors.Is(err, ledger.ErrUnavailable) {
 			return c, err // It may have landed.
 		}
 	}
 	if made != c.ID {
-		_ = s.discard(ledger.WithoutCall(ctx), caller, c.ID) // If this fails, the import says that it lacks its file.
+		tidier := caller
+		tidier.Call = ledger.Tidying()
+		_ = s.discard(ctx, tidier, c.ID) // If this fails, the import says that it lacks its file.
 	}
 	if err != nil {
 		return c, err
@@ -242,7 +245,7 @@ func (s *Service) deleteImport(ctx context.Context, caller httpapi.Caller, in *h
 }
 
 func (s *Service) discard(ctx context.Context, caller httpapi.Caller, id string) error {
-	if _, err := s.cfg.Ledger.Cancel(ledger.WithoutKey(ctx), id); errors.Is(err, ledger.ErrUnavailable) { // Any other says that it has ended.
+	if _, err := s.cfg.Ledger.Cancel(ctx, caller.Call.WithoutKey(), id); errors.Is(err, ledger.ErrUnavailable) { // Any other says that it has ended.
 		return err
 	}
 	return s.cfg.Crawls.DeleteCrawl(ctx, caller, id)

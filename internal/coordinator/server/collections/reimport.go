@@ -31,7 +31,7 @@ func (s *Service) submitList(ctx context.Context, caller httpapi.Caller, asked c
 			if same, err := s.followEarlier(ctx, caller, &spec); err != nil {
 				return same, err
 			} else if same.ID != "" {
-				return same, s.cfg.Ledger.NoteKey(ctx, caller.Tenant, key, same.ID)
+				return same, s.cfg.Ledger.NoteKey(ctx, caller.Call, caller.Tenant, key, same.ID)
 			}
 		}
 		if c, err := s.cfg.Crawls.CreateCrawl(ctx, caller, spec, key); !errors.Is(err, rules.ErrListImported) || !wait.Sleep(ctx, replanPause) {
@@ -59,7 +59,7 @@ func (s *Service) followEarlier(ctx context.Context, caller httpapi.Caller, spec
 			}
 		case !c.Import.Overlaps(spec.Import):
 		case c.State == crawl.Paused && c.Files.Total == 0: // It could not read the list, as with a wrong password, and must not be resumed after this one.
-			if _, err := s.cfg.Ledger.Cancel(ledger.WithoutCall(ctx), c.ID); errors.Is(err, ledger.ErrUnavailable) {
+			if _, err := s.cfg.Ledger.Cancel(ctx, ledger.Tidying(), c.ID); errors.Is(err, ledger.ErrUnavailable) {
 				return same, err
 			}
 		case max(c.Import.Parts, 1) == max(spec.Import.Parts, 1):

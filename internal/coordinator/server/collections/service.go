@@ -36,7 +36,7 @@ type Config struct {
 
 // Accounts looks up a tenant's limits.
 type Accounts interface {
-	Account(ctx context.Context, tenant string) (ledger.Tenant, error)
+	Account(ctx context.Context, consistency ledger.Consistency, tenant string) (ledger.Tenant, error)
 }
 
 // Crawls is needed because an import is a crawl, and because a crawl can be withheld from its collection.

@@ -54,8 +54,8 @@ func (s *Service) updateCrawl(ctx context.Context, caller httpapi.Caller, in *up
 
 // UpdateCrawl applies edit to a crawl's spec, atomically. It may call edit more than once.
 func (s *Service) UpdateCrawl(ctx context.Context, caller httpapi.Caller, id string, edit func(*crawl.Spec) error) (api.Crawl, error) {
-	return s.change(ctx, caller, id, s.awaitingHolder(func(ctx context.Context, id, key string) (ledger.Crawl, error) {
-		return s.cfg.Ledger.Edit(ctx, id, key, edit)
+	return s.change(ctx, caller, id, s.awaitingHolder(func(ctx context.Context, call *ledger.Call, id, key string) (ledger.Crawl, error) {
+		return s.cfg.Ledger.Edit(ctx, call, id, key, edit)
 	}))
 }
 
@@ -81,23 +81,23 @@ func (s *Service) CancelCrawl(ctx context.Context, caller httpapi.Caller, id str
 }
 
 // cancel gives the holder of a large crawl some time to count its links, so that the answer has the final counts.
-func (s *Service) cancel(ctx context.Context, id, key string) (ledger.Crawl, error) {
-	begin := func(ctx context.Context, id, _ string) (ledger.Crawl, error) {
+func (s *Service) cancel(ctx context.Context, call *ledger.Call, id, key string) (ledger.Crawl, error) {
+	begin := func(ctx context.Context, call *ledger.Call, id, _ string) (ledger.Crawl, error) {
 		if !s.canCommit(id) {
-			return s.cfg.Ledger.Cancel(ctx, id)
+			return s.cfg.Ledger.Cancel(ctx, call, id)
 		}
-		return s.cfg.Ledger.BeginCancel(ctx, id)
+		return s.cfg.Ledger.BeginCancel(ctx, call, id)
 	}
 	counting, stop := context.WithTimeout(ctx, timing.CountLinksFor)
 	defer stop()
-	c, err := s.awaitingHolder(begin)(ctx, id, key)
+	c, err := s.awaitingHolder(begin)(ctx, call, id, key)
 	if err != nil || crawl.State(c.Record.State).Ended() {
 		return c, err
 	}
 	for address, _ := ledger.Ask2(s.cfg.Ledger, (*rules.Crawls).Holder, id); address != "" && wait.Sleep(counting, cancelPoll); {
 		address, _ = ledger.Ask2(s.cfg.Ledger, (*rules.Crawls).Holder, id)
 	}
-	return s.cfg.Ledger.Cancel(ctx, id) // The requests have stopped already.
+	return s.cfg.Ledger.Cancel(ctx, call, id) // The requests have stopped already.
 }
 
 // canCommit reports whether a crawl's holder reaches the store, as far as is known. No answer waits long for one that does not.
@@ -107,7 +107,7 @@ func (s *Service) canCommit(id string) bool {
 }
 
 // A write changes one crawl in the ledger, unless a change with the same idempotency key has been made.
-type write = func(ctx context.Context, id, key string) (ledger.Crawl, error)
+type write = func(ctx context.Context, call *ledger.Call, id, key string) (ledger.Crawl, error)
 
 // unended is like Owned.Crawl, but fails for a crawl that has ended. The ledger cannot be left to refuse
 // an ended one, since it may no longer have it.
@@ -120,10 +120,12 @@ func (s *Service) unended(ctx context.Context, caller httpapi.Caller, id string)
 }
 
 func (s *Service) change(ctx context.Context, caller httpapi.Caller, id string, do write) (api.Crawl, error) {
-	if _, err := s.unended(ledger.Unshown(ctx), caller, id); err != nil {
+	finder := caller
+	finder.Consistency = caller.Consistency.OrUnshown()
+	if _, err := s.unended(ctx, finder, id); err != nil {
 		return api.Crawl{}, err
 	}
-	c, err := do(ctx, id, caller.Key)
+	c, err := do(ctx, caller.Call, id, caller.Key)
 	if errors.Is(err, ledger.ErrNoCrawl) { // It has ended meanwhile, and has left the ledger.
 		if _, ended := s.unended(ctx, caller, id); ended != nil {
 			err = ended
@@ -144,16 +146,16 @@ func (s *Service) changeState(ctx context.Context, caller httpapi.Caller, id str
 	if err == nil && !slices.Contains(accepted, c.State) {
 		return api.Crawl{}, conflict
 	}
-	s.cfg.Ledger.RestOnCrawl(ctx, id)
+	s.cfg.Ledger.RestOnCrawl(caller.Call, id)
 	awaitStop(ctx, c)
 	return c, err
 }
 
 // awaitingHolder returns a write that also waits until the crawl's requests follow it.
 func (s *Service) awaitingHolder(do write) write {
-	return func(ctx context.Context, id, key string) (ledger.Crawl, error) {
+	return func(ctx context.Context, call *ledger.Call, id, key string) (ledger.Crawl, error) {
 		address, token := ledger.Ask2(s.cfg.Ledger, (*rules.Crawls).Holder, id)
-		c, err := do(ctx, id, key)
+		c, err := do(ctx, call, id, key)
 		if err != nil || failpoint.On("unawaited-change") {
 			return c, err
 		}

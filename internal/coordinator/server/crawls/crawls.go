@@ -12,7 +12,6 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/server/owned"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
-	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/web/signin"
 )
@@ -70,7 +69,7 @@ func (s *Service) createCrawl(ctx context.Context, caller httpapi.Caller, in *cr
 		return nil, err
 	}
 	if !caller.Operator { // Checking its token has brought this coordinator up to date, and doing so again would delay the start.
-		ctx = kv.Synced(ctx)
+		caller.Consistency = caller.Consistency.Synced()
 	}
 	c, err := s.CreateCrawl(ctx, caller, spec, caller.Key)
 	return &httpapi.Created[api.Crawl]{Location: "/v1/crawls/" + c.ID, Body: c}, err
@@ -106,7 +105,7 @@ func (s *Service) specOf(ctx context.Context, caller httpapi.Caller, r api.Crawl
 	}
 	// Of the defaults, only the delays can lie beyond a tenant's bounds.
 	if r.Politeness.DelayMS == nil && !caller.Operator {
-		tenant, err := s.cfg.Accounts.Account(kv.Synced(ctx), caller.Tenant) // as in createCrawl
+		tenant, err := s.cfg.Accounts.Account(ctx, caller.Consistency.Synced(), caller.Tenant) // as in createCrawl
 		if err != nil {
 			return spec, err
 		}
@@ -121,7 +120,7 @@ func (s *Service) specOf(ctx context.Context, caller httpapi.Caller, r api.Crawl
 func (s *Service) CreateCrawl(ctx context.Context, caller httpapi.Caller, spec crawl.Spec, idempotencyKey string) (api.Crawl, error) {
 	var c ledger.Crawl
 	err := s.prepare(ctx, caller, caller.Tenant, spec, func(spec crawl.Spec, list string) (err error) {
-		c, err = s.cfg.Ledger.SubmitListed(ctx, caller.Tenant, caller.Name, spec, list, idempotencyKey)
+		c, err = s.cfg.Ledger.SubmitListed(ctx, caller.Consistency, caller.Call, caller.Tenant, caller.Name, spec, list, idempotencyKey)
 		return err
 	})
 	if err == nil || httpapi.Status(err) == http.StatusServiceUnavailable {
@@ -129,7 +128,7 @@ func (s *Service) CreateCrawl(ctx context.Context, caller httpapi.Caller, spec c
 	}
 	// The crawl of a repeated key may have retired, or its spec may no longer pass, as when its base has been deleted.
 	if id := cmp.Or(c.ID, s.cfg.Ledger.CrawlOfKey(caller.Tenant, idempotencyKey)); id != "" {
-		if c, err = s.cfg.Catalog.Crawl(ctx, id); errors.Is(err, ledger.ErrNoCrawl) {
+		if c, err = s.cfg.Catalog.At(caller.Consistency).Crawl(ctx, id); errors.Is(err, ledger.ErrNoCrawl) {
 			err = ledger.ErrKeyOfDeleted
 		}
 	}
@@ -142,13 +141,13 @@ func (s *Service) prepare(ctx context.Context, caller httpapi.Caller, tenant str
 	if err := s.cfg.AdminRules.CheckPublishing(ctx, caller, tenant, spec.Collection); err != nil {
 		return err
 	}
-	if err := s.cfg.Catalog.CheckBase(ctx, tenant, spec.Base()); err != nil {
+	if err := s.cfg.Catalog.At(caller.Consistency).CheckBase(ctx, tenant, spec.Base()); err != nil {
 		return err
 	}
 	if len(spec.Seeds) <= crawl.MaxInlineSeeds {
 		return submit(spec, spec.SeedList)
 	}
-	list, err := s.storeSeeds(ctx, tenant, linesOf(spec.Seeds), uploadTimeout)
+	list, err := s.storeSeeds(ctx, caller.Call, tenant, linesOf(spec.Seeds), uploadTimeout)
 	if err != nil {
 		return err
 	}

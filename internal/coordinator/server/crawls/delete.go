@@ -20,9 +20,9 @@ type deleteCrawlInput struct {
 func (s *Service) deleteCrawl(ctx context.Context, caller httpapi.Caller, in *deleteCrawlInput) (*struct{}, error) {
 	_, err := s.cfg.Owned.CrawlOrInCare(ctx, caller, in.ID)
 	if _, held := s.cfg.Owned.Hold(caller, in.ID); held && in.Discard {
-		return nil, s.cfg.Catalog.Discard(ledger.Unshown(ctx), in.ID)
+		return nil, s.cfg.Catalog.Discard(ctx, caller.Call, in.ID)
 	} else if errors.Is(err, pack.ErrDamaged) && !in.Discard {
-		if err := s.cfg.Catalog.CheckRescuable(ctx, in.ID); err != nil {
+		if err := s.cfg.Catalog.At(caller.Consistency).CheckRescuable(ctx, in.ID); err != nil {
 			return nil, err
 		}
 	}
@@ -35,7 +35,7 @@ func (s *Service) DeleteCrawl(ctx context.Context, caller httpapi.Caller, id str
 }
 
 func (s *Service) delete(ctx context.Context, caller httpapi.Caller, id string, discard bool) error {
-	ctx = ledger.Unshown(ctx)
+	caller.Consistency = caller.Consistency.OrUnshown()
 	c, err := s.cfg.Owned.CrawlOrInCare(ctx, caller, id)
 	if errors.Is(err, pack.ErrDamaged) {
 		return s.deleteDamaged(ctx, caller, id, discard)
@@ -43,14 +43,14 @@ func (s *Service) delete(ctx context.Context, caller httpapi.Caller, id string, 
 		return err
 	}
 	c.Discard = discard
-	return s.cfg.Catalog.Delete(ctx, c)
+	return s.cfg.Catalog.At(caller.Consistency).Delete(ctx, caller.Call, c)
 }
 
 // deleteDamaged deletes a crawl whose record cannot be read, and so does not say whose it is.
 func (s *Service) deleteDamaged(ctx context.Context, caller httpapi.Caller, id string, discard bool) error {
 	owners := []string{caller.Tenant}
 	if caller.Operator {
-		tenants, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) ([]ledger.Tenant, error) { return state.Accounts.Tenants(), nil })
+		tenants, err := ledger.Read(ctx, s.cfg.Ledger, caller.Consistency, func(state *rules.State) ([]ledger.Tenant, error) { return state.Accounts.Tenants(), nil })
 		if err != nil {
 			return err
 		}
@@ -58,5 +58,5 @@ func (s *Service) deleteDamaged(ctx context.Context, caller httpapi.Caller, id s
 			owners = append(owners, tenant.Name)
 		}
 	}
-	return s.cfg.Catalog.DeleteDamaged(ctx, id, owners, discard)
+	return s.cfg.Catalog.At(caller.Consistency).DeleteDamaged(ctx, caller.Call, id, owners, discard)
 }

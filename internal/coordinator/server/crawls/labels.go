@@ -51,7 +51,7 @@ func (s *Service) PatchCrawl(ctx context.Context, caller httpapi.Caller, id stri
 func (s *Service) createRetry(ctx context.Context, caller httpapi.Caller, id string, planned crawl.Spec, idempotencyKey string) (api.Crawl, error) {
 	var read atomic.Pointer[ledger.Crawl] // The terms of earlier tries stay with the call.
 	for {
-		old, err := s.cfg.Catalog.Crawl(ctx, id)
+		old, err := s.cfg.Catalog.At(caller.Consistency).Crawl(ctx, id)
 		if err != nil {
 			return api.Crawl{}, err
 		}
@@ -61,7 +61,7 @@ func (s *Service) createRetry(ctx context.Context, caller httpapi.Caller, id str
 			spec.OnlyNew, spec.DedupAgainst = nil, spec.Base()
 		}
 		var retry api.Crawl
-		if err = s.cfg.Ledger.Require(ctx, func(s *rules.State, t *rules.Tx) error { return s.Collections.CheckUnmoved(t, *read.Load()) }); err == nil {
+		if err = s.cfg.Ledger.Require(ctx, caller.Consistency, caller.Call, func(s *rules.State, t *rules.Tx) error { return s.Collections.CheckUnmoved(t, *read.Load()) }); err == nil {
 			retry, err = s.CreateCrawl(ctx, caller, spec, idempotencyKey)
 		}
 		if !errors.Is(err, ledger.ErrStale) {
@@ -71,9 +71,9 @@ func (s *Service) createRetry(ctx context.Context, caller httpapi.Caller, id str
 }
 
 // lastRetried returns the latest of the crawls that one retries which users still have, or else the zero one.
-func (s *Service) lastRetried(ctx context.Context, retry ledger.Crawl) (ledger.Crawl, error) {
+func (s *Service) lastRetried(ctx context.Context, consistency ledger.Consistency, retry ledger.Crawl) (ledger.Crawl, error) {
 	for _, id := range slices.Backward(retry.Spec.Retry.Of) {
-		if c, err := s.cfg.Catalog.Crawl(ctx, id); !errors.Is(err, ledger.ErrNoCrawl) {
+		if c, err := s.cfg.Catalog.At(consistency).Crawl(ctx, id); !errors.Is(err, ledger.ErrNoCrawl) {
 			return c, err
 		}
 	}
@@ -82,15 +82,15 @@ func (s *Service) lastRetried(ctx context.Context, retry ledger.Crawl) (ledger.C
 
 // relabel does not wait for the crawl's holder, since no request depends on labels.
 func (s *Service) relabel(ctx context.Context, caller httpapi.Caller, id string, edit func(*crawl.Spec) error) (api.Crawl, error) {
-	c, err := s.change(ctx, caller, id, func(ctx context.Context, id, key string) (ledger.Crawl, error) {
-		return s.cfg.Ledger.Edit(ctx, id, key, edit)
+	c, err := s.change(ctx, caller, id, func(ctx context.Context, call *ledger.Call, id, key string) (ledger.Crawl, error) {
+		return s.cfg.Ledger.Edit(ctx, call, id, key, edit)
 	})
 	if !errors.Is(err, ledger.ErrConflict) {
 		return c, err
 	}
 	ended, err := s.cfg.Owned.Crawl(ctx, caller, id)
 	if err == nil {
-		err = s.cfg.Catalog.Relabel(ctx, ended, caller.Key, edit)
+		err = s.cfg.Catalog.At(caller.Consistency).Relabel(ctx, caller.Call, ended, caller.Key, edit)
 	}
 	if err != nil {
 		return api.Crawl{}, err
@@ -112,7 +112,7 @@ func (s *Service) checkMove(ctx context.Context, caller httpapi.Caller, id strin
 	if patch.ApplyTo(&c.Spec); c.Spec.Collection == from {
 		return from, nil
 	}
-	if parent, err := s.lastRetried(ctx, c); err != nil {
+	if parent, err := s.lastRetried(ctx, caller.Consistency, c); err != nil {
 		return "", err
 	} else if parent.ID != "" && parent.Spec.Collection != c.Spec.Collection {
 		return "", errRetryMoved(parent.ID)

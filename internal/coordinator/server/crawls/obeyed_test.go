@@ -20,12 +20,12 @@ func TestAChangeWaitsOutAHolderThatCannotBeAsked(t *testing.T) {
 		go knowsNoHolder.Run(t.Context(), ledgertest.NewCluster().Client(0))
 		synctest.Wait()
 		for token, want := range map[int64]time.Duration{0: 0, 1: timing.AwaitHolderFor} {
-			change := New(Config{Ledger: knowsNoHolder}).awaitingHolder(func(context.Context, string, string) (c ledger.Crawl, _ error) {
+			change := New(Config{Ledger: knowsNoHolder}).awaitingHolder(func(context.Context, *ledger.Call, string, string) (c ledger.Crawl, _ error) {
 				c.Record, c.Head = &wire.CrawlRecord{}, &wire.Head{Token: token}
 				return c, nil
 			})
 			began := time.Now()
-			if _, err := change(t.Context(), "c", ""); err != nil || time.Since(began) != want {
+			if _, err := change(t.Context(), ledger.OwnWork, "c", ""); err != nil || time.Since(began) != want {
 				t.Errorf("under token %d the answer took %v, want %v: %v", token, time.Since(began), want, err)
 			}
 		}

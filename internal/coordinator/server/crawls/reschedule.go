@@ -40,7 +40,7 @@ func (s *Service) updateSchedule(ctx context.Context, caller httpapi.Caller, in 
 	change := &scheduleChange{SchedulePatch: in.Body, caller: caller.Asking(string(content))}
 	write := func(sent crawl.Spec, list string) (err error) {
 		change.seeds, change.list = sent.Seeds, list
-		schedule, err = s.cfg.Ledger.EditSchedule(ctx, in.ID, change.caller.Key, change.apply)
+		schedule, err = s.cfg.Ledger.EditSchedule(ctx, caller.Call, in.ID, change.caller.Key, change.apply)
 		return err
 	}
 	if change.endsDedup() {
@@ -52,7 +52,7 @@ func (s *Service) updateSchedule(ctx context.Context, caller httpapi.Caller, in 
 		err = s.prepare(ctx, caller, shown.Tenant, r.Request().Spec(), write)
 	}
 	if err != nil && s.cfg.Ledger.HasScheduleChange(in.ID, change.caller.Key) { // What it named may have been deleted since.
-		schedule, err = ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) (ledger.Schedule, error) { return state.Schedules.Get(in.ID) })
+		schedule, err = ledger.Read(ctx, s.cfg.Ledger, caller.Consistency, func(state *rules.State) (ledger.Schedule, error) { return state.Schedules.Get(in.ID) })
 	}
 	if err != nil {
 		return nil, blameCrawl(err)

@@ -55,11 +55,11 @@ func (s *Service) RetryCrawl(ctx context.Context, caller httpapi.Caller, id stri
 	if old.Spec.IsImport() {
 		return api.Crawl{}, rules.ErrImport
 	}
-	spec, plan, err := s.planRetry(ctx, old)
+	spec, plan, err := s.planRetry(ctx, caller.Consistency, old)
 	if err != nil {
 		return api.Crawl{}, err
 	}
-	tenant, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) (ledger.Tenant, error) { return state.Accounts.Tenant(old.Record.Tenant) })
+	tenant, err := ledger.Read(ctx, s.cfg.Ledger, caller.Consistency, func(state *rules.State) (ledger.Tenant, error) { return state.Accounts.Tenant(old.Record.Tenant) })
 	if err != nil && !errors.Is(err, ledger.ErrNotFound) { // The operator is no tenant, and has no bounds.
 		return api.Crawl{}, err
 	}
@@ -67,7 +67,7 @@ func (s *Service) RetryCrawl(ctx context.Context, caller httpapi.Caller, id stri
 	if patch.ApplyTo(&spec); spec.Collection != old.Spec.Collection {
 		return api.Crawl{}, errRetryMoved(old.ID)
 	}
-	if err := s.cfg.Catalog.CheckBase(ctx, old.Record.Tenant, spec.Base()); errors.As(err, new(*ledger.BoundError)) {
+	if err := s.cfg.Catalog.At(caller.Consistency).CheckBase(ctx, old.Record.Tenant, spec.Base()); errors.As(err, new(*ledger.BoundError)) {
 		spec.DedupAgainst = "" // It has been deleted.
 	}
 	if spec.Seeds == nil {
@@ -85,7 +85,7 @@ func (s *Service) RetryCrawl(ctx context.Context, caller httpapi.Caller, id stri
 			}
 			w.CloseWithError(err)
 		}()
-		list, err := s.storeSeeds(reading, old.Record.Tenant, seedlist.Archived{Reader: seeds}, uploadTimeout)
+		list, err := s.storeSeeds(reading, caller.Call, old.Record.Tenant, seedlist.Archived{Reader: seeds}, uploadTimeout)
 		if err != nil {
 			return api.Crawl{}, cmp.Or(context.Cause(reading), err)
 		}
@@ -94,5 +94,5 @@ func (s *Service) RetryCrawl(ctx context.Context, caller httpapi.Caller, id stri
 	}
 	submitting, cancel := context.WithTimeout(ctx, httpapi.CallTimeout)
 	defer cancel()
-	return s.createRetry(submitting, httpapi.Caller{Tenant: old.Record.Tenant, Role: caller.Role, Name: caller.Name}, id, spec, idempotencyKey)
+	return s.createRetry(submitting, httpapi.Caller{Tenant: old.Record.Tenant, Role: caller.Role, Name: caller.Name, Consistency: caller.Consistency, Call: caller.Call}, id, spec, idempotencyKey)
 }

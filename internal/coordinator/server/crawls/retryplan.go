@@ -56,10 +56,10 @@ type retryPlan struct {
 }
 
 // planRetry returns the spec of a crawl's retry. It has no seeds if they are too many for the ledger.
-func (s *Service) planRetry(ctx context.Context, old ledger.Crawl) (spec crawl.Spec, p *retryPlan, err error) {
+func (s *Service) planRetry(ctx context.Context, consistency ledger.Consistency, old ledger.Crawl) (spec crawl.Spec, p *retryPlan, err error) {
 	spec, p = old.Spec, &retryPlan{server: s, now: time.Now(), counts: map[seedGroup]int64{}, seeds: map[seedGroup][]string{}}
 	spec.Retry, spec.SeedList, spec.Seeds = old.Spec.NextRetry(old.ID), "", nil
-	if err := p.findCrawls(ctx, old); err != nil {
+	if err := p.findCrawls(ctx, consistency, old); err != nil {
 		return spec, nil, err
 	}
 	if spec.Retry.Scope, err = p.findScope(ctx); err != nil {
@@ -160,7 +160,7 @@ func (p *retryPlan) archiveOf(c ledger.Crawl) export.Crawl {
 }
 
 // findCrawls goes back from the old crawl, since a retry may have ended before it had asked for all its seeds.
-func (p *retryPlan) findCrawls(ctx context.Context, c ledger.Crawl) error {
+func (p *retryPlan) findCrawls(ctx context.Context, consistency ledger.Consistency, c ledger.Crawl) error {
 	for p.crawls = []ledger.Crawl{c}; c.Spec.IsRetry(); p.crawls = append(p.crawls, c) {
 		var asked []uint64
 		err := p.server.cfg.Exports.EachSeed(ctx, p.archiveOf(c), func(e *index.Entry) error {
@@ -172,7 +172,7 @@ func (p *retryPlan) findCrawls(ctx context.Context, c ledger.Crawl) error {
 		}
 		slices.Sort(asked)
 		p.asked = append(p.asked, asked)
-		c, err = p.server.cfg.Catalog.Needed(ctx, "", c.Spec.Retry.Of[len(c.Spec.Retry.Of)-1])
+		c, err = p.server.cfg.Catalog.At(consistency).Needed(ctx, "", c.Spec.Retry.Of[len(c.Spec.Retry.Of)-1])
 		if errors.Is(err, ledger.ErrNoCrawl) { // An older release has deleted it for good.
 			return nil
 		} else if err != nil {

@@ -66,12 +66,12 @@ func (s *Service) CreateSchedule(ctx context.Context, caller httpapi.Caller, r a
 	spec, err := s.specOf(ctx, caller, r.Crawl)
 	if err == nil {
 		err = s.prepare(ctx, caller, caller.Tenant, spec, func(spec crawl.Spec, list string) (err error) {
-			schedule, err = s.cfg.Ledger.CreateSchedule(ctx, caller.Tenant, spec, list, idempotencyKey, record, first)
+			schedule, err = s.cfg.Ledger.CreateSchedule(ctx, caller.Call, caller.Tenant, spec, list, idempotencyKey, record, first)
 			return err
 		})
 	}
 	if id := s.cfg.Ledger.ScheduleOfKey(caller.Tenant, idempotencyKey); err != nil && id != "" { // as in CreateCrawl
-		schedule, err = ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) (ledger.Schedule, error) { return state.Schedules.Get(id) })
+		schedule, err = ledger.Read(ctx, s.cfg.Ledger, caller.Consistency, func(state *rules.State) (ledger.Schedule, error) { return state.Schedules.Get(id) })
 	}
 	if err != nil {
 		return api.Schedule{}, blameCrawl(err)
@@ -122,7 +122,7 @@ func describeSchedule(s ledger.Schedule) (api.Schedule, error) {
 
 // Schedule returns one of the caller's schedules.
 func (s *Service) Schedule(ctx context.Context, caller httpapi.Caller, id string) (api.Schedule, error) {
-	schedule, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) (ledger.Schedule, error) { return state.Schedules.Get(id) })
+	schedule, err := ledger.Read(ctx, s.cfg.Ledger, caller.Consistency, func(state *rules.State) (ledger.Schedule, error) { return state.Schedules.Get(id) })
 	if err != nil || !caller.Sees(schedule.Record.Tenant) {
 		return api.Schedule{}, cmp.Or(err, ledger.ErrNoSchedule)
 	}
@@ -134,7 +134,7 @@ func (s *Service) getSchedule(ctx context.Context, caller httpapi.Caller, in *ht
 }
 
 func (s *Service) listSchedules(ctx context.Context, caller httpapi.Caller, query *api.ScheduleQuery) (*httpapi.Reply[api.SchedulePage], error) {
-	schedules, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) ([]ledger.Schedule, error) {
+	schedules, err := ledger.Read(ctx, s.cfg.Ledger, caller.Consistency, func(state *rules.State) ([]ledger.Schedule, error) {
 		return state.Schedules.List(ledger.Query{Tenant: caller.ListsFor(query.Tenant), Before: query.Cursor, Limit: query.Limit}), nil
 	})
 	page, size := api.SchedulePage{Schedules: []api.Schedule{}}, 0
@@ -156,7 +156,7 @@ func (s *Service) deleteSchedule(ctx context.Context, caller httpapi.Caller, in 
 	if _, err := s.Schedule(ctx, caller, in.ID); err != nil {
 		return nil, err
 	}
-	return nil, s.cfg.Ledger.Update(ctx, func(state *rules.State, t *rules.Tx) error {
+	return nil, s.cfg.Ledger.Update(ctx, caller.Call, func(state *rules.State, t *rules.Tx) error {
 		state.Schedules.Delete(t, in.ID)
 		return nil
 	})

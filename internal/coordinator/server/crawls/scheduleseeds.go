@@ -36,7 +36,7 @@ type scheduleSeedsInput struct {
 
 // listScheduleSeeds answers with one part of the schedule's list. A cursor is the seeds' version and the number of the part's first seed.
 func (s *Service) listScheduleSeeds(ctx context.Context, caller httpapi.Caller, in *scheduleSeedsInput) (*httpapi.Reply[api.ScheduleSeeds], error) {
-	schedule, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) (ledger.Schedule, error) { return state.Schedules.Get(in.ID) })
+	schedule, err := ledger.Read(ctx, s.cfg.Ledger, caller.Consistency, func(state *rules.State) (ledger.Schedule, error) { return state.Schedules.Get(in.ID) })
 	if err != nil || !caller.Sees(schedule.Record.Tenant) {
 		return nil, cmp.Or(err, ledger.ErrNoSchedule)
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/ledger"
-	"github.com/harborlight/fairshare/internal/ledger/kv"
 )
 
 // crawlsPerCall makes looking at a crawl cost its tenant about as much as being sent it.
@@ -42,9 +41,9 @@ func (s *Service) Search(ctx context.Context, caller httpapi.Caller, query api.C
 		} else if err != nil {
 			return api.CrawlPage{}, err
 		}
-		filter.Collection, ctx = c.Record.Id, kv.Synced(ctx)
+		filter.Collection, caller.Consistency = c.Record.Id, caller.Consistency.Synced()
 	}
-	found, err := s.cfg.Catalog.Search(ctx, ledger.Query{Tenant: caller.ListsFor(query.Tenant), State: query.State, Before: query.Cursor, Limit: query.Limit}, filter)
+	found, err := s.cfg.Catalog.At(caller.Consistency).Search(ctx, ledger.Query{Tenant: caller.ListsFor(query.Tenant), State: query.State, Before: query.Cursor, Limit: query.Limit}, filter)
 	if found.Searched > 0 {
 		s.cfg.Limiters.Charge(caller.Tenant, httpapi.Reads, found.Searched/crawlsPerCall)
 	}

@@ -80,9 +80,10 @@ func (s *Service) createSeedList(ctx context.Context, caller httpapi.Caller, in 
 	if err != nil || caller.Key == "" {
 		return httpapi.ReplyWith(list, err)
 	}
-	ctx, cancel := context.WithTimeout(ledger.Unattended(ctx), httpapi.CallTimeout) // A client that has gone will ask again.
+	caller.Call.GoOnUnattended() // A client that has gone will ask again.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), httpapi.CallTimeout)
 	defer cancel()
-	id, record, err := s.cfg.Ledger.FirstSeedList(ctx, caller.Tenant, list.ID, caller.Key+string(digest.Sum(nil)))
+	id, record, err := s.cfg.Ledger.FirstSeedList(ctx, caller.Call, caller.Tenant, list.ID, caller.Key+string(digest.Sum(nil)))
 	if err == nil && record.GetExpires() == 0 {
 		err = fmt.Errorf("%w: this Idempotency-Key made a list that has since been deleted; use a new key for a new one", ledger.ErrNoSeedList)
 	}
@@ -92,19 +93,19 @@ func (s *Service) createSeedList(ctx context.Context, caller httpapi.Caller, in 
 
 // CreateSeedList stores a text of seeds for the caller's crawls to name.
 func (s *Service) CreateSeedList(ctx context.Context, caller httpapi.Caller, text io.Reader) (api.SeedList, error) {
-	return s.storeSeedsOf(ctx, caller.Tenant, caller.Name, text, seedListLife)
+	return s.storeSeedsOf(ctx, caller.Call, caller.Tenant, caller.Name, text, seedListLife)
 }
 
 // storeSeeds makes a list whose id no user gets.
-func (s *Service) storeSeeds(ctx context.Context, tenant string, text io.Reader, life time.Duration) (api.SeedList, error) {
-	return s.storeSeedsOf(ctx, tenant, "", text, life)
+func (s *Service) storeSeeds(ctx context.Context, call *ledger.Call, tenant string, text io.Reader, life time.Duration) (api.SeedList, error) {
+	return s.storeSeedsOf(ctx, call, tenant, "", text, life)
 }
 
 // storeSeedsOf makes a list that crawls can name for so long.
-func (s *Service) storeSeedsOf(ctx context.Context, tenant, user string, text io.Reader, life time.Duration) (api.SeedList, error) {
+func (s *Service) storeSeedsOf(ctx context.Context, call *ledger.Call, tenant, user string, text io.Reader, life time.Duration) (api.SeedList, error) {
 	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
 	defer cancel()
-	id, err := s.cfg.Ledger.BeginSeedList(ctx, tenant, time.Now().Add(uploadTimeout))
+	id, err := s.cfg.Ledger.BeginSeedList(ctx, call, tenant, time.Now().Add(uploadTimeout))
 	if err != nil {
 		return api.SeedList{}, err
 	}
@@ -114,7 +115,7 @@ func (s *Service) storeSeedsOf(ctx context.Context, tenant, user string, text io
 		Tenant: tenant, CreatedBy: user, Expires: time.Now().Add(life).UnixNano(), Seeds: stored.Seeds, Bytes: stored.Bytes, First: stored.First, Distinct: stored.Distinct,
 	}
 	if err = blameText(stored.Seeds, err); err == nil {
-		err = s.cfg.Ledger.Update(ctx, func(state *rules.State, t *rules.Tx) error { return state.SeedLists.Complete(t, id, record) })
+		err = s.cfg.Ledger.Update(ctx, call, func(state *rules.State, t *rules.Tx) error { return state.SeedLists.Complete(t, id, record) })
 	}
 	if err != nil {
 		s.closeSeedList(ctx, id)
@@ -166,9 +167,9 @@ func (s *Service) previewSeedList(_ context.Context, _ httpapi.Caller, in *SeedU
 
 // closeSeedList is for a list whose id no user has. If it fails, the list expires soon anyway.
 func (s *Service) closeSeedList(ctx context.Context, id string) {
-	ctx, cancel := context.WithTimeout(ledger.WithoutCall(context.WithoutCancel(ctx)), time.Second)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
 	defer cancel()
-	_ = s.cfg.Ledger.Update(ctx, func(state *rules.State, t *rules.Tx) error {
+	_ = s.cfg.Ledger.Update(ctx, ledger.Tidying(), func(state *rules.State, t *rules.Tx) error {
 		state.SeedLists.Close(t, id)
 		return nil
 	})
@@ -189,7 +190,7 @@ func describeSeedList(id string, record *wire.SeedListRecord) api.SeedList {
 }
 
 func (s *Service) listSeedLists(ctx context.Context, caller httpapi.Caller, _ *struct{}) (*httpapi.Reply[api.SeedLists], error) {
-	records, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) (map[string]*wire.SeedListRecord, error) {
+	records, err := ledger.Read(ctx, s.cfg.Ledger, caller.Consistency, func(state *rules.State) (map[string]*wire.SeedListRecord, error) {
 		return state.SeedLists.List(caller.Tenant), nil
 	})
 	lists := []api.SeedList{}
@@ -205,7 +206,7 @@ func (s *Service) deleteSeedList(ctx context.Context, caller httpapi.Caller, in 
 
 // DeleteSeedList keeps further crawls from naming one of the caller's lists.
 func (s *Service) DeleteSeedList(ctx context.Context, caller httpapi.Caller, id string) error {
-	records, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) (map[string]*wire.SeedListRecord, error) {
+	records, err := ledger.Read(ctx, s.cfg.Ledger, caller.Consistency, func(state *rules.State) (map[string]*wire.SeedListRecord, error) {
 		return state.SeedLists.List(caller.Tenant), nil
 	})
 	if err != nil {
@@ -219,7 +220,7 @@ func (s *Service) DeleteSeedList(ctx context.Context, caller httpapi.Caller, id 
 			return err
 		}
 	}
-	return s.cfg.Ledger.Update(ctx, func(state *rules.State, t *rules.Tx) error {
+	return s.cfg.Ledger.Update(ctx, caller.Call, func(state *rules.State, t *rules.Tx) error {
 		state.SeedLists.Close(t, id)
 		return nil
 	})
@@ -275,7 +276,7 @@ func (s *Service) AddSeeds(ctx context.Context, caller httpapi.Caller, id string
 	var notes []string
 	var refusal error // The first try may have taken the room.
 	if list == "" && !ended {
-		stored, err := s.storeSeeds(ctx, c.Record.Tenant, text, uploadTimeout)
+		stored, err := s.storeSeeds(ctx, caller.Call, c.Record.Tenant, text, uploadTimeout)
 		if refusal = err; err == nil {
 			defer s.closeSeedList(ctx, stored.ID)
 		} else if !errors.Is(err, ledger.ErrRefused) {
@@ -291,7 +292,7 @@ func (s *Service) AddSeeds(ctx context.Context, caller httpapi.Caller, id string
 	}
 	switch {
 	case c.HasChangeKey(caller.Key):
-		s.cfg.Ledger.RestOnCrawl(ctx, id)
+		s.cfg.Ledger.RestOnCrawl(caller.Call, id)
 		return s.describe(c), nil
 	case refusal != nil:
 		return api.Crawl{}, refusal
@@ -299,7 +300,7 @@ func (s *Service) AddSeeds(ctx context.Context, caller httpapi.Caller, id string
 		return api.Crawl{}, fmt.Errorf("%w: the crawl is %s", ledger.ErrConflict, c.Record.State)
 	}
 	origins, sessionNotes := signedInOrigins(c, caller, &short, named)
-	c, err = s.cfg.Ledger.AddSeeds(ctx, id, caller.Key, list, origins)
+	c, err = s.cfg.Ledger.AddSeeds(ctx, caller.Call, id, caller.Key, list, origins)
 	if errors.Is(err, ledger.ErrNoCrawl) { // It has ended during the upload, and has left the ledger.
 		if _, ended := s.unended(ctx, caller, id); ended != nil {
 			err = ended

@@ -37,7 +37,7 @@ type Config struct {
 
 // Accounts looks up a tenant's limits.
 type Accounts interface {
-	Account(ctx context.Context, tenant string) (ledger.Tenant, error)
+	Account(ctx context.Context, consistency ledger.Consistency, tenant string) (ledger.Tenant, error)
 }
 
 // Archives opens what a crawl has saved. A retry reads that to learn what failed.

@@ -69,8 +69,8 @@ func (s *Service) previewExclusion(ctx context.Context, caller httpapi.Caller, i
 	}, err)
 }
 
-func (s *Service) promises(ctx context.Context, _ httpapi.Caller, query *api.PromisesQuery) (*httpapi.Reply[api.Promises], error) {
-	if err := s.cfg.Ledger.Sync(ctx); err != nil {
+func (s *Service) promises(ctx context.Context, caller httpapi.Caller, query *api.PromisesQuery) (*httpapi.Reply[api.Promises], error) {
+	if err := s.cfg.Ledger.Sync(ctx, caller.Consistency); err != nil {
 		return nil, err
 	}
 	return httpapi.ReplyWith(s.cfg.Observer.Promises(*query), nil)

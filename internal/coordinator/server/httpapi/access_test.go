@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/ledger"
 )
 
 func TestAnActionNeedsBothItsRoleAndItsTenant(t *testing.T) {
@@ -41,7 +42,7 @@ func TestAnActionNeedsBothItsRoleAndItsTenant(t *testing.T) {
 // roleFromHeader stands for another way to sign in.
 type roleFromHeader struct{}
 
-func (roleFromHeader) Authenticate(r *http.Request, _ Proofs, _ time.Time) (Caller, error) {
+func (roleFromHeader) Authenticate(r *http.Request, _ ledger.Consistency, _ Proofs, _ time.Time) (Caller, error) {
 	role := r.Header.Get("Role")
 	if role == "" {
 		return Caller{}, ErrUnauthorized

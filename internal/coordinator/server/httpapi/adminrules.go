@@ -19,7 +19,7 @@ func (a AdminRules) reserve(ctx context.Context, caller Caller, deed string, hol
 	if caller.Is(Admin) {
 		return nil
 	}
-	return a.Ledger.Require(ctx, func(s *rules.State, t *rules.Tx) error {
+	return a.Ledger.Require(ctx, caller.Consistency, caller.Call, func(s *rules.State, t *rules.Tx) error {
 		if holds(s, t) {
 			return caller.MustBe(Admin, deed)
 		}

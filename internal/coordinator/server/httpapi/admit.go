@@ -13,7 +13,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
-	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
 
@@ -38,11 +38,6 @@ func (router *Router) admit(rt Route) func(huma.Context, func(huma.Context)) {
 		if rt.Access == Anyone {
 			next(ctx)
 			return
-		}
-		// Replay tools and backups ask for one thing after another. Only the top of a report is polled.
-		if (rt.Work == Download || rt.Accepts.has(Password)) && ctx.Query("top") == "" {
-			r, w := humago.Unwrap(ctx)
-			ctx = humago.NewContext(ctx.Operation(), r.WithContext(kv.Hurried(r.Context())), w)
 		}
 		r, w := humago.Unwrap(ctx)
 		if rt.Work == Download {
@@ -83,7 +78,7 @@ func (router *Router) admit(rt Route) func(huma.Context, func(huma.Context)) {
 			defer admitted.leave()
 			defer func() { limiter.charge((bodyBytes(r) + w.(*replyWriter).jsonBytes) / BytesPerCall) }()
 			if rt.kind() == Uploads || rt.Work == FileUpload || rt.Work == Download || rt.Accepts.has(Password) {
-				defer router.cutOnRecall(r, rt, arrived)()
+				defer router.cutOnRecall(r, rt, caller.Consistency, arrived)()
 			}
 			if rt.Upload == nil && bodyBytes(r) > SmallBodyBytes {
 				decoded, free, err := router.receive(r, caller.Tenant)
@@ -98,6 +93,18 @@ func (router *Router) admit(rt Route) func(huma.Context, func(huma.Context)) {
 		}
 		next(huma.WithValue(ctx, admissionKey{}, admitted))
 	}
+}
+
+// consistencyFor chooses how a request reads the ledger. A GET is served more cheaply, by sharing its barriers with others.
+func consistencyFor(r *http.Request, rt Route) ledger.Consistency {
+	switch {
+	// Replay tools and backups ask for one thing after another. Only the top of a report is polled.
+	case (rt.Work == Download || rt.Accepts.has(Password)) && r.URL.Query().Get("top") == "":
+		return ledger.Hurried()
+	case r.Method == http.MethodGet:
+		return ledger.Polling()
+	}
+	return ledger.Latest
 }
 
 // checkContact fails if this coordinator has been without the store for too long to answer users.

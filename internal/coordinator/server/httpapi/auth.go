@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
@@ -17,7 +18,7 @@ type Authenticator interface {
 	// Authenticate returns an error that wraps ErrUnauthorized if the request has no valid proof.
 	// A proof that expires counts as it did when the request arrived. During a download or an upload,
 	// Authenticate is called again every few seconds, so that a proof which is recalled ends the call.
-	Authenticate(r *http.Request, accepts Proofs, arrived time.Time) (Caller, error)
+	Authenticate(r *http.Request, consistency ledger.Consistency, accepts Proofs, arrived time.Time) (Caller, error)
 }
 
 // Proofs is a set of the ways in which a request may prove its caller. Every route also accepts a bearer token.
@@ -39,23 +40,25 @@ const recheckEvery = 2 * time.Second
 
 // checkCaller returns who made a request, if they may use its route.
 func (router *Router) checkCaller(r *http.Request, rt Route) (Caller, error) {
-	caller, err := router.cfg.Authenticator.Authenticate(r, rt.Accepts, time.Now())
+	consistency := consistencyFor(r, rt)
+	caller, err := router.cfg.Authenticator.Authenticate(r, consistency, rt.Accepts, time.Now())
 	if err != nil {
 		return Caller{}, err
 	}
+	caller.Consistency = consistency
 	connOf(r).belongsTo(caller)
 	return caller, Authorize(caller, Action{rt.Access, "do this"}, caller.Tenant)
 }
 
 // cutOnRecall ends a long call if its token or link is recalled, until stop is called. A link may expire meanwhile.
 // A download also ends if this coordinator cannot tell. An upload goes on, since its transaction will find out.
-func (router *Router) cutOnRecall(r *http.Request, rt Route, arrived time.Time) (stop func()) {
+func (router *Router) cutOnRecall(r *http.Request, rt Route, consistency ledger.Consistency, arrived time.Time) (stop func()) {
 	ctx, cancel := context.WithCancel(r.Context())
 	r = r.Clone(ctx) // handlers change their headers
 	var watcher sync.WaitGroup
 	watcher.Go(func() {
 		for wait.Sleep(ctx, recheckEvery) {
-			_, err := router.cfg.Authenticator.Authenticate(r, rt.Accepts, arrived)
+			_, err := router.cfg.Authenticator.Authenticate(r, consistency, rt.Accepts, arrived)
 			if err = cmp.Or(err, router.checkContact()); errors.Is(err, ErrUnauthorized) || err != nil && ctx.Err() == nil && !rt.changes() {
 				connOf(r).cut()
 				return

@@ -112,15 +112,15 @@ func TestDownloadLinkExpiresAndCannotBeExtended(t *testing.T) {
 	noTenants := ledger.New(ledger.Config{Log: slog.New(slog.DiscardHandler)})
 	go noTenants.Run(t.Context(), ledgertest.NewCluster().Client(0))
 	s, expiry := Links{Secret: "secret", Ledger: noTenants}, time.Unix(1_800_000_000, 0)
-	signature, _ := s.Sign(t.Context(), Caller{}, "a.b c", "crawl", expiry)
-	if caller, err := s.checkSignature(t.Context(), signature, "crawl", expiry.Add(-time.Second)); err != nil || caller != (Caller{Tenant: "a.b c", Role: "reader", Token: caller.Token, ByLink: true}) {
+	signature, _ := s.Sign(t.Context(), ledger.Latest, Caller{}, "a.b c", "crawl", expiry)
+	if caller, err := s.checkSignature(t.Context(), ledger.Latest, signature, "crawl", expiry.Add(-time.Second)); err != nil || caller != (Caller{Tenant: "a.b c", Role: "reader", Token: caller.Token, ByLink: true}) {
 		t.Errorf("in time: %v, %v", caller, err)
 	}
-	if _, err := s.checkSignature(t.Context(), signature, "crawl", expiry); !errors.Is(err, ErrUnauthorized) {
+	if _, err := s.checkSignature(t.Context(), ledger.Latest, signature, "crawl", expiry); !errors.Is(err, ErrUnauthorized) {
 		t.Errorf("late: %v", err)
 	}
-	forged, _ := Links{Secret: "guess", Ledger: noTenants}.Sign(t.Context(), Caller{}, "a.b c", "crawl", expiry.Add(time.Hour))
-	if _, err := s.checkSignature(t.Context(), forged, "crawl", expiry); !errors.Is(err, ErrUnauthorized) {
+	forged, _ := Links{Secret: "guess", Ledger: noTenants}.Sign(t.Context(), ledger.Latest, Caller{}, "a.b c", "crawl", expiry.Add(time.Hour))
+	if _, err := s.checkSignature(t.Context(), ledger.Latest, forged, "crawl", expiry); !errors.Is(err, ErrUnauthorized) {
 		t.Errorf("forged: %v", err)
 	}
 }

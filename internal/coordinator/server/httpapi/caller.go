@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -19,6 +20,10 @@ type Caller struct {
 	Token     *wire.TokenRecord // its own, or the one that made its link; nil for the operator's
 	ByLink    bool              // it has a download link or a read token, and not the token itself
 	ReadsOnly bool              // it has a read token
+
+	// Consistency is for the request's reads of the ledger, and Call for its changes. The Router sets them.
+	Consistency ledger.Consistency
+	Call        *ledger.Call // nil unless the route changes something
 }
 
 // Identity tells a caller's token from all others, which its name does not.

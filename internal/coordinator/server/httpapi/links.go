@@ -36,9 +36,9 @@ type Links struct {
 }
 
 // Sign signs a path of a tenant's. The operator's links rest on that tenant's own token.
-func (l Links) Sign(ctx context.Context, by Caller, tenant, path string, expiry time.Time) (_ string, err error) {
+func (l Links) Sign(ctx context.Context, consistency ledger.Consistency, by Caller, tenant, path string, expiry time.Time) (_ string, err error) {
 	if by.Token == nil {
-		if by.Token, err = l.validToken(ctx, tenant, ""); err != nil {
+		if by.Token, err = l.validToken(ctx, consistency, tenant, ""); err != nil {
 			return "", err
 		}
 	}
@@ -53,10 +53,10 @@ func (l Links) keysFor(token *wire.TokenRecord, path string) []string {
 	return []string{l.Secret}
 }
 
-func (l Links) validToken(ctx context.Context, tenant, id string) (*wire.TokenRecord, error) {
+func (l Links) validToken(ctx context.Context, consistency ledger.Consistency, tenant, id string) (*wire.TokenRecord, error) {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
-	return ledger.Read(ctx, l.Ledger, func(s *rules.State) (*wire.TokenRecord, error) { return s.Accounts.Token(tenant, id, time.Now()) })
+	return ledger.Read(ctx, l.Ledger, consistency, func(s *rules.State) (*wire.TokenRecord, error) { return s.Accounts.Token(tenant, id, time.Now()) })
 }
 
 // signature is TENANT.EXPIRY.MAC, followed by the id of a named token.
@@ -84,9 +84,9 @@ func macOf(key string, parts ...string) []byte {
 }
 
 // checkSignature accepts a link that had not expired when its call arrived, for as long as its token is valid.
-func (l Links) checkSignature(ctx context.Context, given, path string, arrived time.Time) (Caller, error) {
+func (l Links) checkSignature(ctx context.Context, consistency ledger.Consistency, given, path string, arrived time.Time) (Caller, error) {
 	tenant, id, expiry := ClaimOf(given)
-	token, err := l.validToken(ctx, tenant, id)
+	token, err := l.validToken(ctx, consistency, tenant, id)
 	if err != nil && !errors.Is(err, ledger.ErrNoToken) {
 		return Caller{}, err
 	}
@@ -109,8 +109,8 @@ func (c Caller) LinkExpiry(life time.Duration) time.Time {
 // A read token begins with ReadTokenPrefix. Its signature covers ReadTokenPath followed by a crawl's id, which no download link's path can be.
 const ReadTokenPrefix, ReadTokenPath = "fairshare-read-", "the archive of "
 
-func (l Links) checkReadToken(ctx context.Context, token, id string) (Caller, error) {
-	caller, err := l.checkSignature(ctx, strings.TrimPrefix(token, ReadTokenPrefix), ReadTokenPath+id, time.Time{}) // before any expiry
+func (l Links) checkReadToken(ctx context.Context, consistency ledger.Consistency, token, id string) (Caller, error) {
+	caller, err := l.checkSignature(ctx, consistency, strings.TrimPrefix(token, ReadTokenPrefix), ReadTokenPath+id, time.Time{}) // before any expiry
 	if errors.Is(err, errBadLink) {
 		err = ErrUnauthorized
 	}

@@ -33,12 +33,12 @@ func keyParameter() *huma.Param {
 func guardMutation[I, O any](router *Router, rt Route, handler func(context.Context, Caller, *I) (*O, error)) func(context.Context, Caller, *I) (*O, error) {
 	return func(ctx context.Context, caller Caller, in *I) (*O, error) {
 		admitted := ctx.Value(admissionKey{}).(admission)
-		call := ledger.Call{Tenant: caller.Tenant, Token: caller.Token, HungUp: func() bool { return admitted.conn.hungUp(admitted.patience(rt)) }}
+		request := ledger.Request{Tenant: caller.Tenant, Token: caller.Token, HungUp: func() bool { return admitted.conn.hungUp(admitted.patience(rt)) }}
 		key := admitted.key
 		if len([]rune(key)) > maxKeyLength {
 			return nil, Invalid("header."+keyHeader, "it may have %d characters", maxKeyLength)
 		}
-		if call.OnlyIfRefused = rt.Key == KeptByHandler; call.OnlyIfRefused {
+		if request.OnlyIfRefused = rt.Key == KeptByHandler; request.OnlyIfRefused {
 			caller.Key = key
 		}
 		if key != "" && rt.guardNotesKey() { // It includes what is asked for, so that a key which is used again by mistake loses no change.
@@ -46,21 +46,21 @@ func guardMutation[I, O any](router *Router, rt Route, handler func(context.Cont
 			if err != nil {
 				return nil, err
 			}
-			call.Key = rt.ID + "\x00" + key + "\x00" + string(asked)
+			request.Key = rt.ID + "\x00" + key + "\x00" + string(asked)
 		}
-		ctx = ledger.WithCall(ctx, call)
+		caller.Call = ledger.NewCall(request)
 		out, err := handler(ctx, caller, in)
 		err = router.cfg.Problems.UnlessDeleted(ctx, caller, in, err)
 		noted := false
-		if call.Key != "" && isRefusal(err) {
-			changed, failure := router.cfg.Ledger.NoteRefusal(ctx, Status(err) == http.StatusConflict)
+		if request.Key != "" && isRefusal(err) {
+			changed, failure := router.cfg.Ledger.NoteRefusal(ctx, caller.Call, Status(err) == http.StatusConflict)
 			if _, hasBody := any(out).(result); failure != nil || changed && !hasBody {
 				out, err = nil, failure
 			}
 			noted = !changed
 		}
 		admitted.leave() // or the tenant's next crawls would wait for the store before they start
-		if err = router.confirmAnswer(ctx, noted, out, err); admitted.lapsed != nil && router.checkContact() != nil {
+		if err = router.confirmAnswer(ctx, caller.Call, noted, out, err); admitted.lapsed != nil && router.checkContact() != nil {
 			return nil, withoutState(err)
 		} else if err != nil {
 			return out, err
@@ -98,11 +98,11 @@ func (a admission) patience(rt Route) time.Duration {
 
 // confirmAnswer returns a handler's error, or another if the answer rests on something that the store lacks.
 // A refusal that has been noted rests on that note, and any other on everyone's changes.
-func (router *Router) confirmAnswer(ctx context.Context, noted bool, out any, err error) error {
+func (router *Router) confirmAnswer(ctx context.Context, call *ledger.Call, noted bool, out any, err error) error {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
 	if err == nil {
-		if err = router.cfg.Ledger.Confirm(ctx); errors.Is(err, ledger.ErrUnconfirmed) {
+		if err = router.cfg.Ledger.Confirm(ctx, call); errors.Is(err, ledger.ErrUnconfirmed) {
 			return newUnconfirmed(out)
 		}
 		return err
@@ -110,11 +110,11 @@ func (router *Router) confirmAnswer(ctx context.Context, noted bool, out any, er
 	if !isRefusal(err) {
 		return err
 	}
-	basis := ctx
+	basis := call
 	if !noted {
-		basis = ledger.WithoutCall(ctx)
+		basis = ledger.Tidying()
 	}
-	doubt := cmp.Or(router.cfg.Ledger.Confirm(basis), router.cfg.Ledger.CheckSameGroup(ctx))
+	doubt := cmp.Or(router.cfg.Ledger.Confirm(ctx, basis), router.cfg.Ledger.CheckSameGroup(call))
 	if !errors.Is(doubt, ledger.ErrUnconfirmed) {
 		return cmp.Or(doubt, err)
 	}

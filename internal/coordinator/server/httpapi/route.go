@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/harborlight/fairshare/internal/ledger"
 )
 
 // WASAPIPath is the root of the routes whose clients may wait to be asked for a password.
@@ -117,6 +119,9 @@ func Add[I, O any](router *Router, rt Route, handler func(context.Context, Calle
 			defer cancel()
 		}
 		admitted, _ := ctx.Value(admissionKey{}).(admission)
+		if rt.Access == Anyone && !rt.changes() {
+			admitted.caller.Consistency = ledger.Polling()
+		}
 		if admitted.decoded != nil {
 			admitted.decoded()
 		}

@@ -25,7 +25,6 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive/cdx"
 	"github.com/harborlight/fairshare/internal/ledger"
-	"github.com/harborlight/fairshare/internal/ledger/kv"
 
 	"github.com/harborlight/fairshare/internal/api"
 )
@@ -115,9 +114,6 @@ func (router *Router) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	r.Header.Del("Accept")    // So are answers, and their bytes are counted by that type.
 	if r.ContentLength != 0 { // net/http reads even the body of a call that is refused
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout(r))) // not every writer has deadlines
-	}
-	if r.Method == http.MethodGet { // the ledger serves these more cheaply, by letting them share a barrier
-		r = r.WithContext(kv.Polling(r.Context()))
 	}
 	if strings.HasSuffix(r.URL.Path, "/cdx") {
 		r.URL.RawQuery = cdx.WithRequest(r.URL.RawQuery)

@@ -25,17 +25,17 @@ type Tokens struct {
 }
 
 // Authenticate implements Authenticator.
-func (t Tokens) Authenticate(r *http.Request, accepts Proofs, arrived time.Time) (Caller, error) {
+func (t Tokens) Authenticate(r *http.Request, consistency ledger.Consistency, accepts Proofs, arrived time.Time) (Caller, error) {
 	if accepts.has(SignedLink) {
 		if signature := r.URL.Query().Get("signature"); signature != "" {
-			return t.Links.checkSignature(r.Context(), signature, r.URL.Path, arrived)
+			return t.Links.checkSignature(r.Context(), consistency, signature, r.URL.Path, arrived)
 		}
 	}
 	token := tokenOf(r, accepts)
 	if accepts.has(ReadToken) && strings.HasPrefix(token, ReadTokenPrefix) {
-		return t.Links.checkReadToken(r.Context(), token, r.PathValue("id"))
+		return t.Links.checkReadToken(r.Context(), consistency, token, r.PathValue("id"))
 	}
-	return t.callerOf(r, token)
+	return t.callerOf(r, consistency, token)
 }
 
 // tokenOf takes a password on few routes, none of which changes anything: a browser
@@ -51,7 +51,7 @@ func tokenOf(r *http.Request, accepts Proofs) string {
 	return ""
 }
 
-func (t Tokens) callerOf(r *http.Request, token string) (Caller, error) {
+func (t Tokens) callerOf(r *http.Request, consistency ledger.Consistency, token string) (Caller, error) {
 	if token == "" {
 		return Caller{}, fmt.Errorf("%w: send the header \"Authorization: Bearer TOKEN\"", ErrUnauthorized)
 	}
@@ -62,7 +62,7 @@ func (t Tokens) callerOf(r *http.Request, token string) (Caller, error) {
 	if hmac.Equal(given[:], want[:]) {
 		return t.operatorAs(ctx, r.Header.Get(api.TenantHeader))
 	}
-	found, err := t.Ledger.Authenticate(ctx, token)
+	found, err := t.Ledger.Authenticate(ctx, consistency, token)
 	if errors.Is(err, ledger.ErrNoToken) {
 		return Caller{}, ErrUnauthorized
 	} else if err != nil {
@@ -87,7 +87,7 @@ func (t Tokens) operatorAs(ctx context.Context, header string) (Caller, error) {
 	}
 	if name != "" && name != api.OperatorTenant {
 		caller.Tenant, caller.Operator = name, false
-		_, err = ledger.Read(ctx, t.Ledger, func(s *rules.State) (ledger.Tenant, error) { return s.Accounts.Tenant(name) })
+		_, err = ledger.Read(ctx, t.Ledger, caller.Consistency, func(s *rules.State) (ledger.Tenant, error) { return s.Accounts.Tenant(name) })
 	}
 	return caller, err
 }

@@ -26,7 +26,7 @@ func (f Finder) Crawl(ctx context.Context, caller httpapi.Caller, id string) (le
 	if !caller.Operator && caller.Tenant == "" {
 		return ledger.Crawl{}, ledger.ErrNoCrawl
 	}
-	return f.Catalog.CrawlOf(ctx, caller.ListsFor(""), id)
+	return f.Catalog.At(caller.Consistency).CrawlOf(ctx, caller.ListsFor(""), id)
 }
 
 // ConfirmShown has a read wait as the answer to a change does, if it shows one that the loss of disks could still undo.
@@ -62,7 +62,7 @@ func (f Finder) Import(ctx context.Context, caller httpapi.Caller, id string) (l
 
 // Collection returns one of the caller's collections.
 func (f Finder) Collection(ctx context.Context, caller httpapi.Caller, path httpapi.CollectionPath) (ledger.Collection, error) {
-	return ledger.Read(ctx, f.Ledger, func(s *rules.State) (ledger.Collection, error) {
+	return ledger.Read(ctx, f.Ledger, caller.Consistency, func(s *rules.State) (ledger.Collection, error) {
 		return s.Collections.Get(path.Owner(caller), path.Name)
 	})
 }

@@ -15,7 +15,7 @@ func (f Finder) CrawlOrPruned(ctx context.Context, caller httpapi.Caller, id str
 	if !caller.Operator && caller.Tenant == "" {
 		return ledger.Crawl{}, ledger.ErrNoCrawl
 	}
-	return f.Catalog.Remaining(ctx, caller.ListsFor(""), id)
+	return f.Catalog.At(caller.Consistency).Remaining(ctx, caller.ListsFor(""), id)
 }
 
 // CrawlWithFiles is Crawl for WASAPI, in which the operator has every file that is still kept.
@@ -23,7 +23,7 @@ func (f Finder) CrawlWithFiles(ctx context.Context, caller httpapi.Caller, id st
 	if !caller.Operator && caller.Tenant == "" {
 		return ledger.Crawl{}, ledger.ErrNoCrawl
 	}
-	return f.Catalog.Filed(ctx, caller.ListsFor(""), id)
+	return f.Catalog.At(caller.Consistency).Filed(ctx, caller.ListsFor(""), id)
 }
 
 // CrawlOrInCare also finds a pruned run that a list of damage, or the answer to a check, has sent a client to.

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"sync/atomic"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -17,7 +16,6 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/ledger"
-	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -34,12 +32,9 @@ func (s *Service) addCaptureRoutes(r *httpapi.Router) {
 
 // Captures returns a reader of a collection that has just been read from the ledger. It is for one call.
 func (s *Service) Captures(c ledger.Collection) *collection.Reader {
-	var asked atomic.Bool
+	consistency := ledger.Latest.SyncedAtFirst()
 	locate := func(ctx context.Context, damaged string) (*wire.CollectionManifest, error) {
-		if !asked.Swap(true) {
-			ctx = kv.Synced(ctx)
-		}
-		return s.cfg.Ledger.LocateCollection(ctx, c.Record, damaged)
+		return s.cfg.Ledger.LocateCollection(ctx, consistency(), c.Record, damaged)
 	}
 	return s.cfg.Exports.Collection(c.Record.Tenant, locate, s.originalsOf(c.Record.Tenant))
 }

@@ -49,7 +49,7 @@ func (s *Service) lookUp(ctx context.Context, caller httpapi.Caller, in *cdxInpu
 	if err != nil {
 		return nil, err
 	}
-	name := s.ownersNames(ctx, c.ID)
+	name := s.ownersNames(ctx, caller.Consistency, c.ID)
 	if caller.ReadsOnly {
 		name = s.readersNames(c.ID)
 	}

@@ -19,7 +19,6 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/leftout"
 	"github.com/harborlight/fairshare/internal/ledger"
-	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
 
@@ -51,7 +50,7 @@ func (s *Service) exportableWith(ctx context.Context, caller httpapi.Caller, id 
 	}
 	out := s.ExportableOf(c, s.Manifests(caller, id))
 	if c.Spec.IsImport() {
-		out.Collection = s.collectionOf(c)
+		out.Collection = s.collectionOf(caller.Consistency, c)
 	}
 	if !originals {
 		return out, nil
@@ -64,9 +63,9 @@ func (s *Service) exportableWith(ctx context.Context, caller httpapi.Caller, id 
 }
 
 // collectionOf opens the collection of an import, if it has one.
-func (s *Service) collectionOf(c ledger.Crawl) func(context.Context) (*collection.Reader, error) {
+func (s *Service) collectionOf(consistency ledger.Consistency, c ledger.Crawl) func(context.Context) (*collection.Reader, error) {
 	return func(ctx context.Context) (*collection.Reader, error) {
-		found, err := ledger.Read(ctx, s.cfg.Ledger, func(state *rules.State) (ledger.Collection, error) {
+		found, err := ledger.Read(ctx, s.cfg.Ledger, consistency, func(state *rules.State) (ledger.Collection, error) {
 			return state.Collections.Get(c.Record.Tenant, c.Spec.Collection)
 		})
 		if errors.Is(err, ledger.ErrNoCollection) || err == nil && found.Record.Id != c.Record.Collection {
@@ -81,12 +80,9 @@ func (s *Service) collectionOf(c ledger.Crawl) func(context.Context) (*collectio
 // originalsOf locates a tenant's crawls that are older than what has just been read from the ledger. There may be thousands of them.
 func (s *Service) originalsOf(tenant string) func(id string) archive.Source {
 	return func(id string) archive.Source {
-		var asked atomic.Bool
+		consistency := ledger.Latest.SyncedAtFirst()
 		return func(ctx context.Context) (archive.Manifest, error) {
-			if !asked.Swap(true) {
-				ctx = kv.Synced(ctx)
-			}
-			return s.NeededManifests(httpapi.Caller{Tenant: tenant}, id)(ctx)
+			return s.NeededManifests(httpapi.Caller{Tenant: tenant, Consistency: consistency()}, id)(ctx)
 		}
 	}
 }
@@ -135,7 +131,7 @@ func (s *Service) NeededManifests(caller httpapi.Caller, id string) archive.Sour
 		if !caller.Operator && caller.Tenant == "" {
 			return archive.Manifest{}, ledger.ErrNoCrawl
 		}
-		c, err := s.cfg.Catalog.Needed(ctx, caller.ListsFor(""), id)
+		c, err := s.cfg.Catalog.At(caller.Consistency).Needed(ctx, caller.ListsFor(""), id)
 		return s.readable(c), err
 	}
 }

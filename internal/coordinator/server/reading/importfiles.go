@@ -170,6 +170,6 @@ func (s *Service) linkToImportFile(ctx context.Context, caller httpapi.Caller, i
 		return nil, err
 	}
 	expiry, path := caller.LinkExpiry(httpapi.LinkLife), fmt.Sprintf("/v1/imports/%s/files/%d", c.ID, in.Number)
-	signature, err := s.cfg.Links.Sign(ctx, caller, c.Record.Tenant, path, expiry)
+	signature, err := s.cfg.Links.Sign(ctx, caller.Consistency, caller, c.Record.Tenant, path, expiry)
 	return httpapi.ReplyWith(api.DownloadLink{URL: path + "?signature=" + signature, ExpiresAt: expiry}, err)
 }

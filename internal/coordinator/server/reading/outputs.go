@@ -242,7 +242,7 @@ func (s *Service) createDownloadLink(ctx context.Context, caller httpapi.Caller,
 	}
 	expiry := caller.LinkExpiry(httpapi.LinkLife)
 	path := "/v1/crawls/" + c.ID + "/" + in.Format // ids need no escaping
-	signature, err := s.cfg.Links.Sign(ctx, caller, c.Tenant, path, expiry)
+	signature, err := s.cfg.Links.Sign(ctx, caller.Consistency, caller, c.Tenant, path, expiry)
 	if err != nil {
 		return nil, err
 	}

@@ -18,7 +18,6 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/ledger"
-	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
 
@@ -34,7 +33,7 @@ func (s *Service) createReadToken(ctx context.Context, caller httpapi.Caller, in
 	if err != nil {
 		return nil, err
 	}
-	signature, err := s.cfg.Links.Sign(ctx, caller, c.Record.Tenant, httpapi.ReadTokenPath+c.ID, time.Unix(0, 0))
+	signature, err := s.cfg.Links.Sign(ctx, caller.Consistency, caller, c.Record.Tenant, httpapi.ReadTokenPath+c.ID, time.Unix(0, 0))
 	return httpapi.ReplyWith(api.ReadToken{Token: httpapi.ReadTokenPrefix + signature}, err)
 }
 
@@ -60,11 +59,11 @@ func (s *Service) filename(id string, e *index.Entry, deleted bool) string {
 }
 
 // ownersNames is filename for a lookup in one crawl. A crawl that cannot be read counts as deleted, since such a name opens its record in either case.
-func (s *Service) ownersNames(ctx context.Context, id string) export.Namer {
+func (s *Service) ownersNames(ctx context.Context, consistency ledger.Consistency, id string) export.Namer {
 	deleted := map[string]bool{id: false}
 	return func(other string, e *index.Entry) string {
 		if _, known := deleted[other]; !known {
-			c, err := s.cfg.Catalog.Needed(kv.Synced(ctx), "", other)
+			c, err := s.cfg.Catalog.At(consistency.Synced()).Needed(ctx, "", other)
 			deleted[strings.Clone(other)] = err != nil || c.Kept != nil
 		}
 		return s.filename(other, e, deleted[other])

@@ -31,13 +31,13 @@ func (s *Service) createReplayLink(ctx context.Context, caller httpapi.Caller, i
 		return nil, err
 	}
 	expiry := caller.LinkExpiry(httpapi.ReplayLife)
-	link, err := s.linkTo(ctx, caller, c, "replay.json", catalog.Manifest(c).Size(), expiry)
+	link, err := s.linkTo(ctx, caller.Consistency, caller, c, "replay.json", catalog.Manifest(c).Size(), expiry)
 	return httpapi.ReplyWith(api.DownloadLink{URL: link, ExpiresAt: expiry}, err)
 }
 
-func (s *Service) linkTo(ctx context.Context, by httpapi.Caller, c ledger.Crawl, output string, version int64, expiry time.Time) (string, error) {
+func (s *Service) linkTo(ctx context.Context, consistency ledger.Consistency, by httpapi.Caller, c ledger.Crawl, output string, version int64, expiry time.Time) (string, error) {
 	path := "/v1/crawls/" + c.ID + "/" + output
-	signature, err := s.cfg.Links.Sign(ctx, by, c.Record.Tenant, path, expiry)
+	signature, err := s.cfg.Links.Sign(ctx, consistency, by, c.Record.Tenant, path, expiry)
 	return fmt.Sprintf("%s?signature=%s&version=%d", path, signature, version), err
 }
 
@@ -69,7 +69,7 @@ func (s *Service) listReplay(ctx context.Context, caller httpapi.Caller, in *rep
 		_, _, expiry = httpapi.ClaimOf(in.Signature)
 	}
 	version := cmp.Or(in.Version, catalog.Manifest(c).Size())
-	link, err := s.linkTo(ctx, caller, c, "wacz", version, expiry)
+	link, err := s.linkTo(ctx, caller.Consistency, caller, c, "wacz", version, expiry)
 	hash := fmt.Sprintf("%s-%d-whole", c.ID, version) // The viewer puts it into URLs as it is.
 	file := replayFile{c.ID + ".wacz", link + "&originals=true", hash}
 	return httpapi.ReplyWith(replayList{Title: cmp.Or(c.Spec.Name, c.Spec.Seeds[0]), Resources: []replayFile{file}}, err)

@@ -120,7 +120,7 @@ func (s *Service) findFiles(ctx context.Context, caller httpapi.Caller, in *webd
 	if in.Cursor == "" {
 		skipped = (in.Page - 1) * in.PageSize
 	}
-	found, err := s.cfg.Catalog.Files(ctx, catalog.FileQuery{
+	found, err := s.cfg.Catalog.At(caller.Consistency).Files(ctx, catalog.FileQuery{
 		Tenant: caller.ListsFor(""), Crawl: in.Crawl, Names: in.Collections, Pattern: in.Filename,
 		Sealed: catalog.Period{From: in.timeAfter, Before: in.timeBefore}, Started: catalog.Period{From: in.startAfter, Before: in.startBefore},
 		After: in.cursor.after, Skip: skipped, Limit: in.PageSize,
@@ -225,7 +225,7 @@ func (s *Service) openFile(ctx context.Context, caller httpapi.Caller, id, filen
 	}
 	m := catalog.Manifest(c)
 	m.Damaged = s.damageReporter(id)
-	offer, content, err := archive.OpenOffer(ctx, s.cfg.Store, m, s.cfg.Catalog.ArchiveOf(id), filename)
+	offer, content, err := archive.OpenOffer(ctx, s.cfg.Store, m, s.cfg.Catalog.At(caller.Consistency).ArchiveOf(id), filename)
 	if content == nil {
 		return nil, nil, cmp.Or(err, fmt.Errorf("file %w", ledger.ErrNotFound))
 	}
