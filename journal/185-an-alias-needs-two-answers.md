@@ -12,7 +12,7 @@
 
 **What "alike" means.** Session ids compare a page's template, which leaves out numbers and the words of its URL. That would take "Offer 1" and "Offer 2" for one page. So tracking parameters compare words, numbers, links and embeds. Only clocks and tokens may differ. A page that scripts build gives no evidence, since its scripts can read the parameter. A site with a random advertisement in its HTML therefore gets a request for each name, which costs time and loses nothing.
 
-**Watches.** A run with `only_new` leaves out a link whose page the collection has under other tracking parameters. It writes no redirect for that link. It now fetches the link if one earlier crawl has two such captures of the page with different digests. Demanding equal digests first would fetch every article of a site with a clock in its pages again, in each run whose feed has new parameters.
+**Watches.** A run with `only_new` leaves out a link whose page the collection has under other tracking parameters. It writes no redirect for that link. The first design skipped such a link unless one earlier crawl had got two different answers. That lost every offer of a page that links to one offer at a time ([1930](bugs/1930-watch-skips-by-a-parameters-name.md)). A skip now needs two equal digests of that page. The index has no sketch of a page's words, and no list of a site's parameters, so the evidence is stricter than within a crawl. A site with a clock in its pages gets a request for each new value in its feed.
 
 **Tests that were replaced.**
 - `TestPagesAreNotFetchedAgainForEachSource` allows 42 requests in place of 41.

@@ -50,9 +50,15 @@ func TestKeepDaysKeepsAnArticleThatWasFirstFoundAsAnEmbed(t *testing.T) {
 }
 
 func TestAWatchFetchesEachNewValueOfATrackingParameterThatAPageHeeds(t *testing.T) {
+	t.Run("several in one run", func(t *testing.T) { watchOffers(t, "apples pears plums", "cherries") })
+	t.Run("one in each run", func(t *testing.T) { watchOffers(t, "apples", "pears", "plums") })
+}
+
+// watchOffers takes the offers that are new in each run.
+func watchOffers(t *testing.T, runs ...string) {
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o, paths := n.open(outlet{special: map[string][2]string{}}), []string{}
-		for _, offers := range []string{"apples pears plums", "cherries"} {
+		for _, offers := range runs {
 			for offer := range strings.FieldsSeq(offers) {
 				paths = append(paths, "/offer?utm_content="+offer)
 				n.edit(func() { o.special["/offer?utm_content="+offer] = [2]string{"text/html", "Buy " + offer} })

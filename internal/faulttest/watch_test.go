@@ -50,12 +50,14 @@ func TestARunFetchesOnlyWhatIsNew(t *testing.T) {
 	})
 }
 
-func TestAJSONFeedIsFetchedByEveryRunAndANewTrackingParameterMakesNoArticleNew(t *testing.T) {
+func TestAJSONFeedIsFetchedByEveryRunAndAnIgnoredTrackingParameterMakesNoArticleNew(t *testing.T) {
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.open(smallOutlet())
 		for _, run := range [][3]string{
 			{"/a?utm_id=1", "/b?id=1", ""},
-			{"/a?utm_id=2", "/b?fbclid=2&id=1", "/items"},
+			{"/a?utm_id=0", "/b?msclkid=1&id=1", "/items /a /b"},
+			{"/a?utm_id=2", "/b?msclkid=2&id=1", "/items"},
+			{"/a?utm_id=3", "/b?utm_id=2&id=1", "/items /b"},
 			{"/a?id=2&utm_id=1", "/b?id=2&utm_id=3", "/items /a /b"},
 		} {
 			n.edit(func() {
