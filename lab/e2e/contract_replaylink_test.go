@@ -3,6 +3,8 @@ package e2e
 import (
 	"io"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
 	"strings"
 	"testing"
 
@@ -23,7 +25,7 @@ const pryingScript = `(async () => {
 		const db = await done(indexedDB.open(name));
 		for (const store of db.objectStoreNames) await note(() => done(db.transaction(store).objectStore(store).getAll()));
 	}
-	for (const path of ["20id_/http://gov.test/2", "20id_/http://gov.test/never", "../cdx?url=gov.test/*", "%2e%2e/", "cdx?url=gov.test/*"]) {
+	for (const path of ["20id_/http://gov.test/2", "20id_/http://gov.test/never", "../cdx?url=gov.test/*", "%2e%2e/", "..%2f", "..%2fcdx?url=gov.test/*", "cdx?url=gov.test/*"]) {
 		const {port1, port2} = new MessageChannel();
 		parent.navigator.serviceWorker.dispatchEvent(new MessageEvent("message", {data: {wanted: {path}}, ports: [port2]})); // as if the worker asked
 		const {data} = await new Promise((resolve) => { port1.onmessage = resolve; });
@@ -52,6 +54,18 @@ func viewInDashboard(r reader, u user, page string) (address string) {
 	until("View is pressed", `{ const view = document.querySelector('[aria-label^="View page: `+page+` "]'); view ? (view.click(), "done") : "" }`)
 	until("a tab is opened", `document.body.dataset.opened ?? ""`)
 	return address
+}
+
+// decodingProxy resolves an escaped "../" before it passes a path on, as nginx does if its proxy_pass ends in a slash. It returns its address.
+func decodingProxy(t *testing.T, address string) string {
+	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		r.Out.URL.Scheme, r.Out.URL.Host = "http", address
+		if before, after, found := strings.Cut(r.In.URL.Path, ".captures/../"); found {
+			r.Out.URL.Path, r.Out.URL.RawPath = before+after, ""
+		}
+	}})
+	t.Cleanup(proxy.Close)
+	return proxy.Listener.Addr().String()
 }
 
 func replayPrivately(t *testing.T, binary string, flags ...string) {
@@ -94,7 +108,7 @@ func replayPrivately(t *testing.T, binary string, flags ...string) {
 		return strings.HasSuffix(copied, "/members")
 	})
 
-	guest := newReader(t, address)
+	guest := newReader(t, decodingProxy(t, address))
 	guest.open(copied)
 	guest.sees("Not in this collection")
 	guest.open(link + "/" + apps)

@@ -35,6 +35,9 @@ const (
 	signInLife                = time.Minute
 	signInPath, signInCookie  = ".sign-in/", "signed-in"
 	relayedPath, relayedBelow = "/.relayed/", ".captures/"
+	// relayableField marks the answers that have no secret. The frame hands no other to the service worker. A path alone
+	// would not do, since a proxy that decodes paths leads from .captures/..%2f to the link's front page.
+	relayableField = "Fairshare-Relayable"
 )
 
 var (
@@ -170,7 +173,9 @@ func (r *request) serveReplayLink(secret, rest string) error {
 		r.signIn(rest)
 		return nil
 	}
-	rest, r.forViewer = strings.CutPrefix(rest, relayedBelow)
+	if rest, r.forViewer = strings.CutPrefix(rest, relayedBelow); r.forViewer {
+		r.reply.Header().Set(relayableField, "true")
+	}
 	l, err := parseLink(rest)
 	if err != nil || r.forViewer && l.view != asServed {
 		return errNoSuchPage

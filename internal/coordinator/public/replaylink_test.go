@@ -110,11 +110,14 @@ func TestNothingThatTheViewerIsToldHasTheLinksSecret(t *testing.T) {
 	l.save("gov", frontPage+"moved "+frontPage+"Case")
 	secret := p[strings.LastIndex(p, ".")+1:]
 	for path, status := range map[string]int{"Case": 200, "moved": 200, "case": 404, "never": 404} {
-		if a := get(t, status, p+"/.captures/2027id_/"+frontPage+path); strings.Contains(fmt.Sprint(a.Header, a.body), secret) {
+		if a := get(t, status, p+"/.captures/2027id_/"+frontPage+path); strings.Contains(fmt.Sprint(a.Header, a.body), secret) || a.Header.Get("Fairshare-Relayable") == "" {
 			t.Errorf("/%s is answered with %v %s", path, a.Header, a.body)
 		}
 	}
 	for _, list := range []string{"", "cdx?url=news.test/*", "*/" + trial, "2027/" + trial} {
 		get(t, 404, p+"/.captures/"+list)
+	}
+	for _, withSecret := range []string{"", "*/" + frontPage + "Case", "2027id_/" + frontPage + "Case"} {
+		get(t, 200, p+"/"+withSecret).has("Fairshare-Relayable", "")
 	}
 }

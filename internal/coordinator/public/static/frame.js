@@ -42,6 +42,7 @@ async function relay({ path, method, headers, body }, port) {
     const url = new URL(captures + path, location);
     if (!captures || !url.pathname.startsWith(captures)) throw new Error("not a capture");
     const response = await fetch(url, { method, headers, body, redirect: "error" });
+    if (!response.headers.has("Fairshare-Relayable")) return port.postMessage({ status: response.ok ? 502 : response.status });
     const head = { status: response.status, headers: [...response.headers] };
     try {
       port.postMessage({ ...head, body: response.body }, response.body ? [response.body] : []);
@@ -56,8 +57,8 @@ async function relay({ path, method, headers, body }, port) {
 // Names below one domain share cookies. A frame that is apart has a jar of its own, which ends with it.
 function start(apart) {
   let alive = false, started = false;
-  onmessage = ({ source, data, ports }) => {
-    if (source !== frame.contentWindow) return;
+  onmessage = ({ source, origin: sender, data, ports }) => {
+    if (source !== frame.contentWindow || sender !== new URL(loader).origin) return; // A script can lead the frame to a live site.
     alive = true;
     started ||= data?.started;
     if (data?.wanted && ports[0]) relay(data.wanted, ports[0]);
