@@ -28,7 +28,11 @@ func PageOf(url string) string {
 		}
 	}
 	slices.SortStableFunc(parameters, func(a, b string) int { return strings.Compare(nameOf(a), nameOf(b)) }) // The order of one name's values may matter.
-	page := surtHost(authority[strings.LastIndexByte(authority, '@')+1:]) + ")" + Printable(path, "%?")
+	host := authority[strings.LastIndexByte(authority, '@')+1:]
+	if first, _, _ := strings.Cut(host, "."); first != "www" && isWWW(first) {
+		host = "www." + host // A key drops www2 as well, which is often another server with other pages.
+	}
+	page := surtHost(host) + ")" + Printable(path, "%?")
 	if len(parameters) > 0 {
 		page += "?" + strings.Join(parameters, "&")
 	}

@@ -62,8 +62,8 @@ func (r *request) otherSize(ctx context.Context, url string, at time.Time) (*col
 	return nil, errNotArchived
 }
 
-// picturesAt returns the nearest whole picture of each URL that has one. If a bare number is tried as a size, it returns
-// none unless each bears that out. So the pictures of a gallery that are named 799, 800 and 801 never stand for each other.
+// picturesAt returns the nearest whole picture of each URL that has one. It returns none unless each fits the size in its URL.
+// So the pictures of a gallery that are named 799, 800 and 801 never stand for each other.
 func (r *request) picturesAt(ctx context.Context, urls []string, at time.Time, tried bareNumber) ([]*collection.Capture, error) {
 	var found []*collection.Capture
 	for _, other := range urls {
@@ -75,25 +75,36 @@ func (r *request) picturesAt(ctx context.Context, urls []string, at time.Time, t
 			continue
 		} else if err != nil {
 			return nil, err
-		} else if tried.nth > 0 && !r.hasSides(c, pictureOf(index.PageOf(c.URL), tried).sides()) {
-			return nil, nil
+		} else if fits, err := r.fitsItsURL(c, pictureOf(index.PageOf(c.URL), tried)); !fits {
+			return nil, err
 		}
 		found = append(found, c)
 	}
 	return found, nil
 }
 
-// hasSides reports whether the numbers that are tried in a picture's URL are its real width or height, or those of the crawl's window.
-func (r *request) hasSides(c *collection.Capture, sides []int) bool {
+// fitsItsURL reports whether what was taken for a size in a saved picture's URL can be one.
+//
+// A bare number must be the picture's real width or height, or that of the crawl's window. A number that is marked as a size
+// is believed, unless the picture is larger in both directions. Then it names something else, as in /cars/w123/a.jpg or shoe.jpg?size=42.
+func (r *request) fitsItsURL(c *collection.Capture, named picture) (bool, error) {
+	sides := named.sides()
 	if slices.Equal(sides, []int{crawl.WindowWidth}) || slices.Equal(sides, []int{crawl.WindowWidth, crawl.WindowHeight}) {
-		return true
+		return true, nil
+	}
+	pixels, density := named.size()
+	if named.tried.nth == 0 && pixels == 0 {
+		return true, nil
 	}
 	saved, _, err := r.resolve(c)
 	if err != nil {
-		return false
+		return false, err
 	}
 	real, _, err := image.DecodeConfig(io.LimitReader(saved.Payload, pictureHeadBytes))
-	return err == nil && len(sides) > 0 && !slices.ContainsFunc(sides, func(side int) bool { return side != real.Width && side != real.Height })
+	if named.tried.nth == 0 { // AVIF and SVG cannot be measured here.
+		return err != nil || float64(min(real.Width, real.Height)) <= pixels*max(density, 1), nil
+	}
+	return err == nil && len(sides) > 0 && !slices.ContainsFunc(sides, func(side int) bool { return side != real.Width && side != real.Height }), nil
 }
 
 func (r *request) nearestSize(found []*collection.Capture, url string, wanted picture, at time.Time) (*collection.Capture, error) {

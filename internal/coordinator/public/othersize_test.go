@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"image"
 	"image/png"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 
@@ -82,4 +84,25 @@ func TestABareNumberIsASizeOnlyIfEachSavedPictureBearsThatOut(t *testing.T) {
 	viewer(404, "/f/1920/124.png")
 	viewer(404, "/show?id=801")
 	viewer(404, "/2020/c.png")
+}
+
+func TestANumberIsNoSizeIfThePictureIsLargerThanThat(t *testing.T) {
+	l := open(t)
+	p := l.publish("art", api.AccessPublic)
+	var file bytes.Buffer
+	must(0, png.Encode(&file, image.NewGray(image.Rect(0, 0, 800, 500))))
+	others := map[string]string{"/cars/w123/a.png": "/cars/w124/a.png", "/shoe.png?size=42": "/shoe.png?size=44", "/radar.png?h=12": "/radar.png?h=18"}
+	sizes := map[string]string{"/t/w800/a.png": "/t/w1600/a.png", "/b.png?h=500": "/b.png?h=900", "/c.png?w=400&dpr=2": "/c.png?w=600&dpr=2"}
+	var records [][5]string
+	for _, saved := range slices.AppendSeq(slices.Collect(maps.Keys(others)), maps.Keys(sizes)) {
+		records = append(records, [5]string{"response", "http://a.test" + saved, "01-01", isPicture, fmt.Sprint(&file, saved)})
+	}
+	l.imported("art", records...)
+	viewer := asViewer(t, p)
+	for _, asked := range others {
+		viewer(404, asked)
+	}
+	for saved, asked := range sizes {
+		viewer(200, asked).says(saved, 1)
+	}
 }

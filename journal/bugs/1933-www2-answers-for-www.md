@@ -1,0 +1,13 @@
+# 1933. A page of www2 is replayed for the same path at www
+
+Status: mended
+
+**Found by** an independent check.
+
+**Showed as** the body of `http://www2.a.test/old` under the links for `www.a.test` and `www3.a.test`.
+
+**Cause.** Spellings were compared by the host of a key, which drops `www` with any digits.
+
+**Fix.** Only `www.` itself is a spelling. The other hosts get the 404 that offers the capture. Blocks still cover them all.
+
+**Test.** `TestAURLNeverGetsTheBodyOfAnotherButIsOfferedIt` in `internal/coordinator/public`.
