@@ -33,3 +33,8 @@ All but the last three are in `internal/coordinator/public`.
 | `TestAJSONFeedIsFetchedByEveryRun…` in `faulttest` | a skipped link replays as the saved page | its 404 links to the saved page |
 | `TestPywbAndAMementoClient…` in `export/interop` | 14 digits in the TimeMap | the exact links |
 | `TestACollectionCanBeKeptFromTheCommandLine` in `cli` | `collection captures` links by 14 digits | by 23 |
+
+An independent check compared each of these with its old form. Each old assertion is one that the rule replaces, and each new one is as strict. The expected failures that were deleted are those of four limits, which `docs/limits.md` explains.
+
+## Links that were cited before
+That check also took 281 links from the TimeMaps of format 11, for about 45 odd URLs, and opened them after the upgrade. All links to a 200, a redirect or a 404 showed the same record. A link of 14 digits to a 403 or a 503 now shows the nearest good capture, as the rule says. Nineteen pages of the lab's seven sites replayed with the same text and the same missing files as before, by public links and by a replay link.

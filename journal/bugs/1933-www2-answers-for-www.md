@@ -11,3 +11,5 @@ Status: mended
 **Fix.** Only `www.` itself is a spelling. The other hosts get the 404 that offers the capture. Blocks still cover them all.
 
 **Test.** `TestAURLNeverGetsTheBodyOfAnotherButIsOfferedIt` in `internal/coordinator/public`.
+
+`TestManyCapturesOfAURLAreListedByPeriods` took 300 such hosts for one URL. It now has 300 versions of one URL, and asserts the same.

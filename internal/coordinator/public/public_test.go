@@ -339,13 +339,13 @@ func TestNoWayLeadsRoundABlock(t *testing.T) {
 func TestManyCapturesOfAURLAreListedByPeriods(t *testing.T) {
 	l := open(t)
 	p := l.publish("news", api.AccessPublic)
-	var variants []string
+	var versions [][5]string
 	for i := range 300 {
-		variants = append(variants, fmt.Sprintf("http://www%d.news.test/court", i))
+		versions = append(versions, [5]string{"response", "http://www.news.test/court", "01-01", "200 OK", fmt.Sprint("Version ", i)})
 	}
-	year := l.stamp(l.save("news", strings.Join(variants, " ")), variants[0])[:4]
+	l.imported("news", versions...)
 	get(t, 200, p+"/timemap/link/news.test/court").says("datetime=", 300)
-	get(t, 200, p+"/*/news.test/court").says("/"+year+"*/http://news.test/court", 1).says("www", 0)
+	get(t, 200, p+"/*/news.test/court").says("/2020*/http://news.test/court", 1).says("www", 0)
 	get(t, 404, p+"/1999*/news.test/court")
 }
 
