@@ -24,14 +24,28 @@ type devTools struct {
 	sending sync.Mutex // One command at a time is encoded, which takes several times its size.
 	waiting sync.Map   // from a call's ID to a channel for its reply
 
+	encoding atomic.Bool // A command is being encoded, so the browser may be idle because it waits for us.
+
 	hearing sync.Mutex // held while onEvent runs
 	onEvent func(event *cdproto.Message)
+}
+
+// A commandPipe notes that a command has been encoded. From then on it is the browser's turn to read.
+type commandPipe struct {
+	io.WriteCloser
+	encoding *atomic.Bool
+}
+
+func (p commandPipe) Write(command []byte) (int, error) {
+	p.encoding.Store(false)
+	return p.WriteCloser.Write(command)
 }
 
 func newDevTools(from io.Reader, to io.WriteCloser) *devTools {
 	limited := &io.LimitedReader{R: from}
 	lost, lose := context.WithCancel(context.Background())
-	d := &devTools{conn: chromedp.NewPipeConn(io.NopCloser(limited), to), lost: lost}
+	d := &devTools{lost: lost}
+	d.conn = chromedp.NewPipeConn(io.NopCloser(limited), commandPipe{to, &d.encoding})
 	go func() {
 		defer lose()
 		for {
@@ -71,6 +85,8 @@ func (d *devTools) send(ctx context.Context, command *cdproto.Message, params an
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
+	d.encoding.Store(true)
+	defer d.encoding.Store(false)
 	if command.Params, err = jsonv2.Marshal(params, chromedp.DefaultMarshalOptions); err != nil {
 		return err
 	}

@@ -26,3 +26,24 @@ func TestNoEventIsStillBeingHeardOnceListeningHasEnded(t *testing.T) {
 		t.Error("the listener is still running")
 	}
 }
+
+type marshalFunc func()
+
+func (f marshalFunc) MarshalJSON() ([]byte, error) { f(); return []byte("{}"), nil }
+
+// A large answer can take longer to encode than maxHang, and that time is not the browser's. The time that it leaves its pipe unread is.
+func TestOnlyTheEncodingOfACommandIsOurOwnTime(t *testing.T) {
+	from, replies := io.Pipe()
+	defer replies.Close()
+	commands, to := io.Pipe()
+	tools, whileEncoding, sent := newDevTools(from, to), false, make(chan error)
+	go func() {
+		sent <- tools.send(t.Context(), &cdproto.Message{ID: 1}, marshalFunc(func() { whileEncoding = tools.encoding.Load() }))
+	}()
+	commands.Read(make([]byte, 1))
+	if whileUnread := tools.encoding.Load(); !whileEncoding || whileUnread {
+		t.Errorf("the time is ours while we encode: %t, and while the pipe is unread: %t", whileEncoding, whileUnread)
+	}
+	commands.Close()
+	<-sent
+}

@@ -124,7 +124,7 @@ func (t *tab) watch() {
 			t.requests.failHeld(t.ctx, t.tools)
 			still = 0
 		}
-		if now := t.commands.Load() + t.events.Load(); now != progress || t.requests.reading.Load() > 0 || t.jail.busy() {
+		if now := t.commands.Load() + t.events.Load(); now != progress || t.requests.reading.Load() > 0 || t.tools.encoding.Load() || t.jail.busy() {
 			progress, hung = now, 0
 		} else if hung += tick; hung > maxHang {
 			t.die("it neither works nor answers")
