@@ -5,6 +5,7 @@ package browser
 import (
 	_ "embed"
 	"fmt"
+	"time"
 
 	"github.com/chromedp/cdproto/dom"
 )
@@ -12,6 +13,9 @@ import (
 const (
 	maxScreens    = 50   // of one box in a row, that bring neither a new request nor a new link
 	maxAllScreens = 1000 // of a render
+
+	// restTime is the step of a box that a script listens to. A viewer may load a page only once the reader has stopped for a second.
+	restTime = 1100 * time.Millisecond
 )
 
 //go:embed scroll.js
@@ -42,7 +46,7 @@ func (t *tab) scrollAll(withWindow bool) (moved bool) {
 
 func (t *tab) scrollFrame(f *frame, withWindow bool) {
 	for asked := false; t.mayGoOn(); t.screens++ {
-		var step struct{ Moved, CutShort bool }
+		var step struct{ Moved, CutShort, Heard bool }
 		useful := t.requests.useful()
 		if t.evaluateIn(f.context, fmt.Sprintf("__fairshare.scroll(%t, %t, %d)", withWindow, asked, maxScreens), &step); step.CutShort {
 			t.requests.cut("%d screens in a row brought nothing, and it has more", maxScreens)
@@ -53,7 +57,11 @@ func (t *tab) scrollFrame(f *frame, withWindow bool) {
 			t.requests.cut("it is longer than %d screens", maxAllScreens)
 			return
 		}
-		t.run(stepTime)
+		if step.Heard {
+			t.run(restTime)
+		} else {
+			t.run(stepTime)
+		}
 		asked = t.requests.useful() > useful
 	}
 }

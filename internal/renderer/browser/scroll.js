@@ -51,12 +51,18 @@
   };
   const hasMore = (w) => !w.abandoned && w.endedWith !== range(w.box, w.axis); // A box that has grown goes on.
 
-  const PATIENCE = 4; // the screens that may bring nothing, in a box that nobody seems to watch
+  const PATIENCE = 4; // the screens that may bring nothing, in a box that nobody seems to watch, before we look at its end
   let cutShort = false;
 
   // step reports whether the box has moved. Otherwise its walk has ended.
   const step = (w, maxIdle) => {
     const { box, axis } = w;
+    if (w.leftAt !== undefined) { // The last step was a look at the end.
+      if ((w.abandoned = !w.fruitful)) return false;
+      moveTo(box, axis, w.leftAt);
+      [w.leftAt, w.travelled] = [undefined, w.travelled + screen(box, axis)];
+      return true;
+    }
     // A script that puts the box back, as a map's does, does not want it scrolled.
     const place = [real(box, axis.at), range(box, axis), w.sign].join();
     if ((w.abandoned = place === w.place)) return false;
@@ -69,8 +75,13 @@
       if ((moved = moveBy(box, axis, -1))) w.sign = -1;
       else moveTo(box, axis, end);
     }
-    if (moved && ++w.idle > PATIENCE && (w.idle > maxIdle || !isWatched(box))) {
-      [cutShort, w.abandoned] = [cutShort || w.idle > maxIdle, true];
+    if (moved && ++w.idle > PATIENCE && (w.idle > maxIdle || !(w.fruitful || isWatched(box)))) {
+      if (box !== root() && !w.fruitful) { // It may be a long text. A look at its end shows whether it loads anything.
+        w.leftAt = real(box, axis.at);
+        moveTo(box, axis, w.leftAt + w.sign * range(box, axis));
+        return true;
+      }
+      cutShort = w.abandoned = true;
       return false;
     }
     if (!moved) {
@@ -135,7 +146,7 @@
         if (bringIntoView(first)) return { moved: true, cutShort }; // Its present screen has yet to be seen.
         last = [first, ...others.filter((w) => lies(fitsIn, w.box))].filter((w) => step(w, maxIdle));
       }
-      return { moved: last.length > 0, cutShort };
+      return { moved: last.length > 0, cutShort, heard: last.some((w) => w.box !== root() && listens(w.box)) };
     },
 
     // scrollToward moves the nearest box in which the end of one of these elements lies further down.

@@ -13,6 +13,10 @@ import (
 const lazyItems = `const fill = (box, style, name = '') => { const seen = new IntersectionObserver(es => es.forEach(e => e.isIntersecting && (new Image().src = '` + home + `item/' + name + e.target.n + '.png')));
 	for (let n = 0; n < 20; n++) seen.observe(Object.assign(box.appendChild(document.createElement('div')), {n, style: 'flex:none;' + style})) };`
 
+// lookedAtItems defines look, which does the same with no observer, and must be called.
+const lookedAtItems = `box.innerHTML = '<div style="height:900px"></div>'.repeat(20);
+	const look = () => new Image().src = '` + home + `item/' + Math.floor(box.scrollTop / 900) + '.png'; look();`
+
 func TestWhateverScrollsIsScrolled(t *testing.T) {
 	t.Parallel()
 	b := start(t, roomy)
@@ -37,13 +41,16 @@ func TestWhateverScrollsIsScrolled(t *testing.T) {
 		"a closed shadow":         box("") + `const s = box.attachShadow({mode: 'closed'}); s.innerHTML = '<div style="height:200px;overflow:auto"></div>'; fill(s.firstChild, ` + tall + `)`,
 		"a pane that a click opens": `add('<details><summary>Qux</summary><div id=box style="height:100px;overflow:auto;display:none"></div></details>');
 			document.querySelector('details').ontoggle = () => box.style.display = ''; fill(box, ` + tall + `)`,
-		"a frame":                 framed(home + "window"),
-		"another site's frame":    framed("https://other.test/window"),
-		"a pane in a frame":       framed("https://other.test/pane"),
-		"a frame in a frame":      framed("https://third.test/outer"),
-		"a carousel that loops":   box("display:flex;overflow-x:auto") + `fill(box, ` + wide + `); box.onscroll = () => box.scrollLeft > 6700 && setTimeout(() => box.scrollLeft = 0, 300)`,
-		"beside a map":            box("height:300px;overflow:hidden") + `box.innerHTML = '<p style="width:99999px;height:99999px">'; box.onscroll = () => box.scrollTo(0, 0); fill(document.body, ` + tall + `)`,
-		"beside a very long text": `add('<pre style="height:40px;overflow:auto">' + 'x\n'.repeat(5000) + '</pre>'); fill(document.body, ` + tall + `)`,
+		"a frame":                        framed(home + "window"),
+		"another site's frame":           framed("https://other.test/window"),
+		"a pane in a frame":              framed("https://other.test/pane"),
+		"a frame in a frame":             framed("https://third.test/outer"),
+		"a carousel that loops":          box("display:flex;overflow-x:auto") + `fill(box, ` + wide + `); box.onscroll = () => box.scrollLeft > 6700 && setTimeout(() => box.scrollLeft = 0, 300)`,
+		"a pane that is polled":          box("height:150px;overflow:auto") + lookedAtItems + `setInterval(look, 250)`,
+		"a pane that waits for a rest":   box("height:600px;overflow:auto") + lookedAtItems + `let timer; box.onscroll = () => { clearTimeout(timer); timer = setTimeout(look, 1000) }`,
+		"beside terms that must be read": `add('<pre style="height:40px;overflow:auto" onscroll=0>' + 'x\n'.repeat(5000) + '</pre>'); fill(document.body, ` + tall + `)`,
+		"beside a map":                   box("height:300px;overflow:hidden") + `box.innerHTML = '<p style="width:99999px;height:99999px">'; box.onscroll = () => box.scrollTo(0, 0); fill(document.body, ` + tall + `)`,
+		"beside a very long text":        `add('<pre style="height:40px;overflow:auto">' + 'x\n'.repeat(5000) + '</pre>'); fill(document.body, ` + tall + `)`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := scripted(lazyItems + script)
@@ -83,7 +90,7 @@ func TestABoxThatIsNotScrolledToItsEndSaysSo(t *testing.T) {
 	t.Parallel()
 	b := start(t, roomy)
 	for says, script := range map[string]string{
-		"in a row":    `add('<div style="height:100px;overflow:auto" onscroll="0"><p style="height:9000px"></div>')`,
+		"in a row":    `add('<div style="height:100px;overflow:auto" onscroll="scrollTop > 8000 && get(location + 1)"><p style="height:15000px"></div>')`,
 		"longer than": `add('<div id=box style="height:100px;overflow:auto"><a id=a style="display:block;height:900000px"></a></div>'); box.onscroll = () => a.href = '/' + box.scrollTop`,
 	} {
 		if got, err := b.Render(t.Context(), Page{URL: home, Captured: captured}, scripted(script)); err != nil || !strings.Contains(got.Cut, says) {
