@@ -185,6 +185,43 @@ func TestANoticeThatOnlyTheBrowserMindsCostsNoRequest(t *testing.T) {
 	}
 }
 
+func TestAnOrdinaryBannerOrSwitchIsNoWall(t *testing.T) {
+	const language = `<button onclick="document.cookie = 'lang=de;path=/'; location.reload()">Deutsch</button>`
+	banner := func(script string) string {
+		return `<div id=banner class=cookies style="position:fixed;bottom:0;transition:all 9s">We use cookies.` + button(setCookie+script) + `</div>`
+	}
+	const tellSite = `fetch('/l' + 'og', {method: 'POST', body: 'yes'});`
+	extras := map[string]string{
+		"hides":    banner(`banner.remove()`),
+		"fades":    banner(tellSite + `banner.style.opacity = 0`),
+		"slides":   banner(tellSite + `banner.style.transform = 'translateY(200%)'`),
+		"language": language,
+	}
+	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "text/html")
+		switch extra := extras[strings.TrimSuffix(r.Host, ".test")]; r.URL.Path {
+		case "/":
+			http.Redirect(w, r, "/en/", http.StatusFound)
+		case "/members":
+			http.Redirect(w, r, "/door?next=/members", http.StatusFound)
+		case "/en/":
+			fmt.Fprint(w, `<!DOCTYPE html><p>The home page.</p><a href=/members>a</a> <a href=/story/a>b</a> <a href=/story/b>c</a>`+extra)
+		case "/door":
+			fmt.Fprint(w, `<!DOCTYPE html><p>Who are you?</p><input type=password>`+extra)
+		case "/story/a", "/story/b":
+			fmt.Fprint(w, `<!DOCTYPE html><p>The text of `+r.URL.Path+`</p>`+extra)
+		default:
+			http.NotFound(w, r)
+		}
+	})
+	for name := range extras {
+		done := web.Finished(t, localtest.Hasty("http://"+name+".test/"))
+		if got := web.take(""); len(slices.Compact(slices.Clone(got))) < len(got) || warns(done, crawl.WarnConsentWall) {
+			t.Errorf("%s: it sent %q, and warned of %+v", name, got, done.Warnings)
+		}
+	}
+}
+
 func (s *walledSites) change(latest, failing string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

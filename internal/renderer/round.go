@@ -120,7 +120,7 @@ func (j *round) render(ctx context.Context, terms *partition.Terms) error {
 	}
 	result, err := j.load(ctx, pagesArchive{j.archive, j.from.URL, name}, browser.Page{
 		Crawl: j.archive.job.Crawl, URL: rendering.Address(j.Page), Captured: document.captured, UserAgent: spec.UserAgent, ObeyNofollow: j.scope.ObeysNofollow(), Earlier: j.Page.Earlier,
-		Clicks: spec.Clicks, Blank: j.Page.Blank, Takes: j.inScope, From: rendering.TurnedAway(j.Page), BehindNotice: name != j.from.URL, Passive: spec.IsPassive(),
+		Clicks: spec.Clicks, Blank: j.Page.Blank, Takes: j.inScope, From: rendering.TurnedAway(j.Page), IsSeed: j.from.IsSeed(), BehindNotice: name != j.from.URL, Passive: spec.IsPassive(),
 		Posts: spec.Posts, AtSeeds: terms.Trust.HasSeedAt, Session: terms.Session, Texts: j.texts(ctx, terms.Session, scripts),
 		SignedOut: func(name string) bool { return terms.Session.SignsIn() && j.archive.isSignedOut(ctx, name) },
 	})

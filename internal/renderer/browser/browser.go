@@ -94,9 +94,10 @@ type Page struct {
 	Clicks       string                               // as in crawl.Spec
 	Takes        func(url string, hop crawl.Hop) bool // whether the crawl would fetch what this page refers to
 	From         string                               // the URL whose redirect has led to the page, if any
-	Passive      bool                                 // see crawl.Spec.IsPassive
-	BehindNotice bool                                 // see crawl.BehindNotice
-	Blank        bool                                 // Its scripts build all that it shows.
+	IsSeed       bool
+	Passive      bool // see crawl.Spec.IsPassive
+	BehindNotice bool // see crawl.BehindNotice
+	Blank        bool // Its scripts build all that it shows.
 
 	Posts     string                 // as in crawl.Spec. If it is empty, requests have none of their scripts' headers either
 	AtSeeds   func(url string) bool  // whether a URL is at the host of a seed

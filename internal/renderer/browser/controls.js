@@ -225,7 +225,17 @@
     const e = present.get(number);
     const notice = e && (overlayOf(e) ?? lineage(e, 3).at(-1));
     const links = elements(body()).filter((a) => address(a) && !notice?.contains(a));
-    return links.length < FEW_LINKS && body().innerText.length - (notice?.innerText?.length ?? 0) < LITTLE_TEXT;
+    return links.length < FEW_LINKS && body().innerText.length - (notice?.innerText?.length ?? 0) < LITTLE_TEXT && !tools.asksPassword();
+  };
+  tools.asksPassword = () => elements(document).some((e) => is(e, "input[type=password]") && visible(e));
+
+  // isInSight is false of a control that is transparent, or has been moved out of the window. It takes a transition as ended.
+  tools.isInSight = (number) => {
+    const e = present.get(number);
+    if (!e?.isConnected) return false;
+    for (const motion of lineage(e, 12).flatMap((a) => a.getAnimations())) if (motion.playbackRate && motion.effect.getComputedTiming().endTime < Infinity) motion.finish();
+    const { top, right, bottom, left } = e.getBoundingClientRect();
+    return e.checkVisibility({ visibilityProperty: true, opacityProperty: true }) && bottom > 0 && right > 0 && top < innerHeight && left < innerWidth;
   };
 
   // shows reports whether a reader can see an image or a frame with this URL.

@@ -33,22 +33,38 @@ func (p Page) acceptsNotices() bool { return p.Session == nil && !p.Passive }
 
 // A notice is how the page stood before a control was pressed.
 type notice struct {
-	isAlone   bool // The page shows little else, or a redirect has led here that names the page to go back to.
+	isAlone   bool // The page shows little else, or a redirect has led here that names the page to go back to. A page for signing in never is.
 	resources int  // that the page had asked for
 	refusals  int  // of its requests and forms
 }
 
 func (r *reader) noticeBefore(c *control) (n notice) {
 	r.requests.locked(func() { n.resources, n.refusals = len(r.requests.order), r.requests.refusals })
-	if c.rank > rankConsent {
-		n.isAlone = !slices.ContainsFunc(r.all, func(c *control) bool { return c.Link != "" })
-	} else if c.frame.context == 0 {
+	switch sentHere := crawl.NamesWayBack(r.page.URL, r.page.From); {
+	case sentHere:
+		r.evaluate("!__fairshare.asksPassword()", &n.isAlone)
+	case !c.liesInNotice(): // It may be a switch of the language, which any page can have.
+		if (r.page.IsSeed || r.page.From != "") && !slices.ContainsFunc(r.all, func(c *control) bool { return c.Link != "" }) {
+			r.evaluate("__fairshare.showsLittleBut()", &n.isAlone)
+		}
+	case c.frame.context == 0:
 		r.evaluate(fmt.Sprintf("__fairshare.showsLittleBut(%d)", c.Number), &n.isAlone)
-	} else {
+	default:
 		r.evaluate("__fairshare.showsLittleBut()", &n.isAlone)
 	}
-	n.isAlone = n.isAlone || crawl.NamesWayBack(r.page.URL, r.page.From)
 	return n
+}
+
+// liesInNotice reports whether a control belongs to a notice about cookies. That its code sets a cookie does not show that.
+func (c *control) liesInNotice() bool {
+	names := strings.ReplaceAll(c.Names+" "+c.Around, "document.cookie", "")
+	return c.rank == rankAssent || c.rank == rankConsent && (codeWords.senseOf(names).has(privacy) || c.Overlaid && labelWords.senseOf(c.Notice).has(privacy))
+}
+
+// stillShows reports whether a reader would see a control after its click. A banner may fade or slide out, and stay in the page.
+func (r *reader) stillShows(c *control) (shows bool) {
+	r.evaluateIn(c.frame.context, fmt.Sprintf("__fairshare.isInSight(%d)", c.Number), &shows)
+	return shows && slices.Contains(r.present, c)
 }
 
 // judgeDeparture takes a click that has not reloaded the page, and reports whether it was the answer to a wall.
@@ -57,7 +73,7 @@ func (r *reader) judgeDeparture(c *control, n notice, goal string) bool {
 	if goal == "" && (n.isAlone && c.rank == rankAssent || c.Link == r.page.From) {
 		goal = c.Link
 	}
-	leadsBack := r.page.From != "" && (goal == r.page.From || goal == "" && c.rank == rankAssent)
+	leadsBack := r.page.From != "" && (goal == r.page.From || goal == "" && c.rank == rankAssent && r.stillShows(c))
 	switch {
 	case c.rank == rankChange:
 		return false
@@ -76,7 +92,7 @@ func (r *reader) judgeDeparture(c *control, n notice, goal string) bool {
 
 // judgeReload takes a click after which the page has been loaded again, with all that it had stored.
 func (r *reader) judgeReload(c *control, n notice) {
-	if c.rank > rankConsent && (!n.isAlone || c.Selects) || !slices.Contains(r.present, c) || r.awaitsAnswer(c, n) {
+	if c.rank != rankAssent && (!n.isAlone || c.Selects) || !slices.Contains(r.present, c) || r.awaitsAnswer(c, n) {
 		return
 	}
 	if set := r.newCookies(); len(set) > 0 || n.isAlone && c.rank == rankAssent {
@@ -87,11 +103,11 @@ func (r *reader) judgeReload(c *control, n notice) {
 
 // judgeRefusal finds a wall that stays because the crawl does not send its answer.
 func (r *reader) judgeRefusal(c *control, n notice) {
-	r.requests.locked(func() {
-		if c.rank == rankAssent && n.isAlone && r.requests.refusals > n.refusals && slices.Contains(r.present, c) {
-			r.requests.found.Walled = true
-		}
-	})
+	refused := false
+	r.requests.locked(func() { refused = r.requests.refusals > n.refusals })
+	if refused && c.rank == rankAssent && n.isAlone && r.stillShows(c) {
+		r.requests.locked(func() { r.requests.found.Walled = true })
+	}
 }
 
 // awaitsAnswer has the crawl send what a wall's script has told the site before it went on, since the answer may set the cookie.
