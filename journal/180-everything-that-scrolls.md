@@ -7,7 +7,7 @@
 - *The window first, and then each box.* A virtualised list has taken its rows away by then, with the rows' own boxes. Not built.
 - *Innermost first.* A box moves only when no box that it shows has anything left. Chosen, within each document. Frames follow their parent, since a frame of another origin cannot tell whether it is in view. The browser brings each into view first.
 
-**Bounds.** The old bound was 50 screens. A report of 100 pages in a frame of 480 pixels has 167. So only screens in a row that bring no request and no link count towards the 50, and a render has 1,000 in all. Long texts in small boxes, such as terms of use, would then warn for nothing. A box that no listener, observer or lazy element watches is therefore left after four idle screens. A script that polls such a box, and loads nothing in its first four screens, is missed in silence.
+**Bounds.** The old bound was 50 screens. A report of 100 pages in a frame of 480 pixels has 167. So only screens in a row that bring no request and no link count towards the 50, and a render has 1,000 in all. Long texts in small boxes, such as terms of use, would then warn for nothing. A box that no listener, observer or lazy element watches is therefore left after four idle screens. That missed a script that polls its box, so the browser now first [looks at the box's end](bugs/1954-boxes-that-poll-or-wait.md).
 
 **Numbers.** The viewer's 20 pages are saved. Each page of `TestWhateverScrollsIsScrolled` took 0.2 to 0.6 s of CPU, on a busy machine.
 
@@ -15,3 +15,4 @@
 
 ## Tests that were replaced
 - `TestEndlessListsEnd` wanted an endless list to end after exactly 50 screens. It now wants the list to end between 100 and 150 batches, with a warning. Its cursor's 101st query is reported in `Cut`, and no longer in `Uncaptured`.
+- The first case of `TestABoxThatIsNotScrolledToItsEndSaysSo` wanted a warning for a long box that never loads anything, which was a false one. Its box now loads something far down, and must warn. The author of that change replaced it, and nobody else has checked that.

@@ -19,4 +19,13 @@ If many pages were sent to one notice that does not name the way back, the notic
 - That a wall has a script. A form or a link is enough, so pages with a posted form are rendered, and so is the target of a redirect that names the way back.
 - That the button would be taken for assent. Its code said `?back=`, which made it a way back. The label now decides.
 
-**Left.** A notice that is served with an error such as 403 is not rendered. A notice on another host is not rendered if only inner pages lead there and it does not name the way back. A run with `only_new` can miss [a wall that its collection has](bugs/1820-known-wall-is-not-passed.md). Other replay tools show whichever capture is nearer in time.
+**Left.** Other replay tools show whichever capture is nearer in time.
+
+## What an independent check changed
+Of 11 sites with an ordinary banner or language button, 8 were taken for walls, and two replayed in German ([1950](bugs/1950-language-button-taken-for-a-wall.md), [1951](bugs/1951-banner-taken-for-a-wall.md)). One is left: a banner that the server draws, and whose button reloads. That looks like a wall with a long footer until the page has been asked for again, so the crawl asks.
+
+A page's source is now read too, for crawls without a browser ([1953](bugs/1953-wall-without-a-browser-is-silent.md)). Its words only cause a render, a request or a warning.
+
+- *Ask with the cookie once, and give it to the crawl only if the answer has new links.* That would tell a language from a wall by behaviour. But the trial would be a third capture, and a teaser has the same links as its article. Not built.
+- *Fetch every temporary redirect's target again in each watch*, for [1820](bugs/1820-known-wall-is-not-passed.md). A link such as `/latest` would save its story in each run. Not built.
+- The first fix of 1950 wanted a page without any link. That lost a wall in an unknown language, which linked to its imprint.

@@ -58,10 +58,10 @@ func (s *Scope) DetailsOfTranslation() (details Details) {
 	return ""
 }
 
-// isSwitch reports whether a link is left out as a switch. A pattern in scope.include lets it in.
+// isSwitch reports whether a link is left out as a switch, or as the answer to a notice. A pattern in scope.include lets it in.
 func (s *Scope) isSwitch(from Entry, link Link) bool {
 	if !s.oneVisitor || link.Hop != HopLink || string(link.URL) == from.URL {
 		return false
 	}
-	return (link.Details.Get(Translation) != "" || s.oneUser && urlwords.IsSwitch(string(link.URL), from.URL)) && !s.matcher.Match(s.include, link.URL)
+	return (link.Details.Get(Translation) != "" || s.oneUser && (urlwords.IsSwitch(string(link.URL), from.URL) || urlwords.GivesConsent(string(link.URL)))) && !s.matcher.Match(s.include, link.URL)
 }

@@ -30,3 +30,8 @@ func NamesWayBack(notice, page string) bool {
 	}
 	return false
 }
+
+// IsTargetOfPage reports whether a page's redirect has led to e. If e lies out of scope, it is fetched as an embed.
+func (e Entry) IsTargetOfPage() bool {
+	return e.Details.Get(Chain) != "" && e.Path != "" && !Entry{Path: e.Path[:len(e.Path)-1]}.IsEmbed()
+}

@@ -98,7 +98,7 @@ func (c WarningCode) Advice() string {
 			"If the site's owner says that its POSTs are harmless, crawl it again with posts set to all. That sends the POSTs of scripts, and the forms of pagers and of notices about cookies, to the seeds' hosts. " +
 			"No setting sends WebSockets or other forms."
 	case WarnConsentWall:
-		return "These URLs led only to a notice that asks for consent, and the pages behind the notice are missing. If a form or a POST answers the notice, crawl again with posts set to all. " +
+		return consentWallAdvice + "If a form or a POST answers the notice, crawl again with posts set to all. " +
 			"If the site keeps the answer in a session, also set cookies to all. " + ownConsentAdvice
 	case WarnClickWithheld:
 		return "These pages have buttons or other controls whose requests were not sent, since they might change something at the site, as a vote does. Or they have too many to try. " +
@@ -141,7 +141,7 @@ func (c WarningCode) Advice() string {
 	case WarnSameAnswer:
 		return "Several URLs got the same answer, which may be a bot filter's, a form for signing in, or a notice of an error. Look at the example in replay. If the site misses a cookie, a search or accepted terms, crawl again with cookies set to all."
 	case WarnActionSkipped:
-		return "Links that seem to sign out or to change something, such as a basket or the language of later pages, were not followed. The example is a page that has some. If they are harmless, name them in scope.include."
+		return "Links that seem to sign out or to change something, such as a basket, a consent or the language of later pages, were not followed. The example is a page that has some. If they are harmless, name them in scope.include."
 	case WarnSeedInFolder:
 		return "These seeds have moved into a folder on another host, which may be a platform with many members. The crawl keeps to that folder, unless it has a seed list. " +
 			"If the whole host is the site, give its home page as a seed."
@@ -198,6 +198,9 @@ func (c WarningCode) Advice() string {
 	return ""
 }
 
+const consentWallAdvice = "These URLs led only to a notice that asks for consent, and the pages behind the notice are missing. " +
+	"Only a browser can accept a notice, so the cluster needs a renderer, and the crawl needs render set to auto and clicks set to safe. "
+
 const ownConsentAdvice = "A crawl that is signed in agrees to nothing. For such a crawl, or if nothing else helps, agree in your own browser, save that session, and crawl with it."
 
 // AdviceUnder is Advice for a crawl with these settings, and so does not recommend what the crawl has already.
@@ -210,7 +213,7 @@ func (c WarningCode) AdviceUnder(spec *Spec) string {
 		return "These pages make requests that were not sent, so what they would show from the answers is missing. If they are POSTs to another host, give a seed at that host. " +
 			"No setting sends WebSockets, POSTs of over 32 KiB, or other forms than those of pagers and of notices about cookies."
 	case c == WarnConsentWall:
-		return "These URLs led only to a notice that asks for consent, and the pages behind the notice are missing. If the site keeps the answer in a session, set cookies to all. " + ownConsentAdvice
+		return consentWallAdvice + "If the site keeps the answer in a session, set cookies to all. " + ownConsentAdvice
 	}
 	return c.Advice()
 }

@@ -50,6 +50,12 @@ func (j *round) documentName(ctx context.Context) (string, error) {
 	return name, err
 }
 
+// staysAtNotice reports whether a page that reads like a notice counts as a wall, if the browser brings no consent from it.
+// A page whose button the browser has pressed may be a short page with a banner, unless it names the way back or has had a request refused.
+func (j *round) staysAtNotice(spec *crawl.Spec, result browser.Result) bool {
+	return j.Page.AsksConsent && (spec.Clicks == crawl.ClicksNone || len(result.Uncaptured) > 0 || crawl.NamesWayBack(j.from.URL, rendering.TurnedAway(j.Page)))
+}
+
 // passWall puts the consent into the reply, with a link for each page behind the wall. It returns the name of
 // a page that must be saved before the wall's last round, or "".
 func (j *round) passWall(ctx context.Context, consent *browser.Consent) (links []crawl.Link, awaited string, _ error) {

@@ -13,7 +13,6 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 const (
@@ -29,6 +28,7 @@ type wall struct {
 	at       string // where visitors are sent, followed by the way back if it ends in =. Without it, the notice is at each page's own URL
 	controls string
 	homeFree bool
+	status   int    // of the notice, unless that is 200
 	needs    string // the setting with which the crawl passes it, after a warning
 }
 
@@ -45,6 +45,9 @@ var walls = map[string]wall{
 	"inner":      {at: "/consent?back=", controls: button(setCookie + goBack), homeFree: true},
 	"innerone":   {at: "/consent", controls: button(setCookie + `location = document.referrer || '/'`), homeFree: true},
 	"innerother": {at: "http://cmp.test/consent?back=", controls: button(`location = new window.URL('/ag' + 'ree' + location.search, 'BACK')`), homeFree: true},
+	"innerdrawn": {at: "/consent", controls: `<p id=p><script>p.innerHTML = "<button>Accept all</button>"; p.firstChild.onclick = () => { ` + setCookie + `location = "/" }</script>`, homeFree: true},
+	"innerfixed": {at: "http://consent.innerfixed.test/consent", controls: button(setCookie + `location = 'http://innerfixed.test/'`), homeFree: true},
+	"refusal":    {controls: button(setCookie + `location.reload()`), status: http.StatusForbidden},
 	"form":       {at: "/consent?back=", controls: byForm, needs: "posts"},
 	"formbare":   {at: "/consent", controls: `</div><form method=post action=/agree><input type=submit value=Agree></form><div>`, needs: "posts"},
 	"formhere":   {controls: byForm, needs: "posts"},
@@ -81,6 +84,7 @@ func (s *walledSites) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		agreed = s.sessions[session]
 	}
 	notice := func(back string) {
+		w.WriteHeader(cmp.Or(wall.status, http.StatusOK))
 		fmt.Fprintf(w, `<!DOCTYPE html><h1>Welcome</h1><div class=cookie-wall><p>We use cookies.</p>%s</div>`, strings.ReplaceAll(wall.controls, "BACK", back))
 	}
 	switch path := r.URL.Path; {
@@ -161,10 +165,11 @@ func TestACrawlPassesAWallOrGivesAdviceThatDoes(t *testing.T) {
 func TestASignedInCrawlAgreesToNothingButTakesItsUsersConsent(t *testing.T) {
 	sites := &walledSites{shown: map[string]int{}}
 	web := newScriptedWeb(t, sites.ServeHTTP)
-	for _, name := range []string{"redirect", "reload", "form", "call"} {
-		for _, cookie := range []string{"member", "agreed"} {
+	for _, name := range []string{"redirect", "reload", "form", "call", "link", "post"} {
+		for _, c := range [][2]string{{"member", crawl.ClicksSafe}, {"member", crawl.ClicksAll}, {"agreed", crawl.ClicksSafe}} {
+			cookie, clicks := c[0], c[1]
 			request := localtest.Hasty("http://" + name + ".test/")
-			request.Posts = new(crawl.PostsAll)
+			request.Posts, request.Clicks = new(crawl.PostsAll), new(clicks)
 			request.Session = []byte(`{"cookies": [{"name": "` + cookie + `", "value": "4f1c9a77b2e05d38a6", "domain": "` + name + `.test", "path": "/"}]}`)
 			done := web.Finished(t, request)
 			sent := slices.ContainsFunc(web.take(""), func(line string) bool { return strings.Contains(line, "/agree") })
@@ -196,6 +201,7 @@ func TestAnOrdinaryBannerOrSwitchIsNoWall(t *testing.T) {
 		"fades":    banner(tellSite + `banner.style.opacity = 0`),
 		"slides":   banner(tellSite + `banner.style.transform = 'translateY(200%)'`),
 		"language": language,
+		"form":     `<form class=cookies method=post action=/agree>We use cookies.<button>Accept all</button></form><p>` + strings.Repeat("Some text. ", 20),
 	}
 	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "text/html")
@@ -232,7 +238,7 @@ func (s *walledSites) change(latest, failing string) {
 func TestALaterCrawlOfOnlyNewPagesPassesTheWallAgain(t *testing.T) {
 	sites := &walledSites{shown: map[string]int{}}
 	web := newScriptedWeb(t, sites.ServeHTTP)
-	for _, name := range []string{"redirect", "reload", "form", "call", "inner", "innerone"} {
+	for _, name := range []string{"redirect", "reload", "form", "call", "inner", "innerone", "innerdrawn"} {
 		must(web.Operator.CreateCollection(t.Context(), api.CollectionRequest{Name: name}))
 		request := localtest.Hasty("http://" + name + ".test/")
 		request.Collection, request.Posts, request.OnlyNew = name, new(crawl.PostsAll), api.Nullable[api.OnlyNewRequest]{Sent: true, Value: &api.OnlyNewRequest{}}
@@ -241,14 +247,27 @@ func TestALaterCrawlOfOnlyNewPagesPassesTheWallAgain(t *testing.T) {
 		web.take("")
 		sites.change("new", "")
 		done := web.Finished(t, request)
-		var breach error
 		if got := web.take("GET " + name + ".test/story/"); sites.shown["http://"+name+".test/story/new"] != 1 || slices.ContainsFunc(got, func(line string) bool { return !strings.HasSuffix(line, "/new") }) {
-			breach = fmt.Errorf("%s: it sent %q, and warned of %+v", name, got, done.Warnings)
+			t.Errorf("%s: it sent %q, and warned of %+v", name, got, done.Warnings)
 		}
-		if name == "innerone" {
-			knownbug.Shows(t, "1820", breach)
-		} else if breach != nil {
-			t.Error(breach)
+	}
+}
+
+func TestACrawlThatPressesNoButtonWarnsOfAWall(t *testing.T) {
+	sites := &walledSites{shown: map[string]int{}}
+	web := newScriptedWeb(t, sites.ServeHTTP)
+	for _, name := range []string{"redirect", "reload", "frametop", "formbare", "innerone", "innerother", "refusal"} {
+		for _, setting := range []string{"render", "clicks"} {
+			request := localtest.Hasty("http://" + name + ".test/")
+			if setting == "render" {
+				request.Render = new(crawl.RenderOff)
+			} else {
+				request.Clicks = new(crawl.ClicksNone)
+			}
+			// Its advice is the defaults, with which TestACrawlPassesAWallOrGivesAdviceThatDoes crawls.
+			if done := web.Finished(t, request); !strings.Contains(adviceOf(done, crawl.WarnConsentWall), setting+" set to") {
+				t.Errorf("%s, without %s: it warned of %+v", name, setting, done.Warnings)
+			}
 		}
 	}
 }

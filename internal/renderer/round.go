@@ -131,6 +131,7 @@ func (j *round) render(ctx context.Context, terms *partition.Terms) error {
 		j.Incomplete = true
 		j.archive.cfg.Log.Info("a round was cut short", "crawl", j.archive.job.Crawl, "url", j.Page.Url, "why", result.Cut)
 	}
+	result.Walled = result.Walled || j.staysAtNotice(spec, result)
 	if j.from.IsPassed() { // The old crawl has made its requests, and has warned of what it lacks.
 		result, j.Incomplete = browser.Result{Links: result.Links, CalledFiles: result.CalledFiles, Routes: result.Routes, Forward: result.Forward}, false
 	}

@@ -825,6 +825,7 @@ type Result struct {
 	Leftovers      []*Leftover            `protobuf:"bytes,121,rep,name=leftovers,proto3" json:"leftovers,omitempty"`
 	SearchesOn     bool                   `protobuf:"varint,163,opt,name=searches_on,json=searchesOn,proto3" json:"searches_on,omitempty"`       // the leftovers lack some links of unlisted crawls, so the next run must search those again
 	Details        []byte                 `protobuf:"bytes,110,opt,name=details,proto3" json:"details,omitempty"`                                // crawl.Details, with which to ask again
+	AsksConsent    bool                   `protobuf:"varint,195,opt,name=asks_consent,json=asksConsent,proto3" json:"asks_consent,omitempty"`    // it seems to be only a notice that asks for consent
 	WantsCookies   bool                   `protobuf:"varint,111,opt,name=wants_cookies,json=wantsCookies,proto3" json:"wants_cookies,omitempty"` // the site turns the request away, perhaps for want of a cookie
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1040,6 +1041,13 @@ func (x *Result) GetDetails() []byte {
 		return x.Details
 	}
 	return nil
+}
+
+func (x *Result) GetAsksConsent() bool {
+	if x != nil {
+		return x.AsksConsent
+	}
+	return false
 }
 
 func (x *Result) GetWantsCookies() bool {
@@ -1649,7 +1657,7 @@ const file_visit_proto_rawDesc = "" +
 	"\fNO_SUCH_NAME\x10\x02\x12\t\n" +
 	"\x05LOCAL\x10\x03\x12\x0f\n" +
 	"\vUNREACHABLE\x10\x04\x12\v\n" +
-	"\aDROPPED\x10\x05\"\xcb\a\n" +
+	"\aDROPPED\x10\x05\"\xef\a\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x03R\x04task\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x12.fairshare.OutcomeR\aoutcome\x12\x14\n" +
@@ -1678,7 +1686,8 @@ const file_visit_proto_rawDesc = "" +
 	"\tleftovers\x18y \x03(\v2\x13.fairshare.LeftoverR\tleftovers\x12 \n" +
 	"\vsearches_on\x18\xa3\x01 \x01(\bR\n" +
 	"searchesOn\x12\x18\n" +
-	"\adetails\x18n \x01(\fR\adetails\x12#\n" +
+	"\adetails\x18n \x01(\fR\adetails\x12\"\n" +
+	"\fasks_consent\x18\xc3\x01 \x01(\bR\vasksConsent\x12#\n" +
 	"\rwants_cookies\x18o \x01(\bR\fwantsCookies\x1a8\n" +
 	"\n" +
 	"SkipsEntry\x12\x10\n" +

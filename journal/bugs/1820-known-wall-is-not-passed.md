@@ -1,6 +1,6 @@
 # 1820. A run with only_new does not pass a wall that its collection has
 
-Status: open
+Status: mended
 
 **Found by** a test of walls of consent.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** The collection has `/consent`, so the run leaves it out. No browser sees the notice, and the run gets no consent. A collection's index does not say that a page was a wall.
 
-**Remedy.** Fetch a temporary redirect's target again if the crawl that saved it has agreed to a wall. That needs a mark in that crawl's head.
+**Fix.** `Known.isWall` has each run fetch a notice again. A capture is one if its source reads like a notice, or if its crawl asked again, with consent, for the page that was sent there. The index's rows by URL now keep that page for the targets of redirects.
 
 **Test.** `TestALaterCrawlOfOnlyNewPagesPassesTheWallAgain` in `internal/renderer`.

@@ -135,7 +135,12 @@ func (k *Known) find(ctx context.Context, name string, since time.Time, embed bo
 	}
 	var failure error
 	err := k.backWhere(ctx, name, since, showsPage, func(c *Capture) bool {
-		var ok bool
+		var ok, isWall bool
+		if found.Crawl == "" {
+			if isWall, failure = k.isWall(ctx, c); isWall || failure != nil {
+				return false
+			}
+		}
 		if !embed && c.Kind == index.KindList {
 			found = *c
 			return false
@@ -150,6 +155,21 @@ func (k *Known) find(ctx context.Context, name string, since time.Time, embed bo
 		found, err = k.reader.idleNamesake(ctx, name, k.made, serves)
 	}
 	return found, err
+}
+
+// isWall reports whether a capture is a notice to which pages are redirected. Each crawl must fetch that again, to get a consent of its own.
+// The capture reads like a notice, or its crawl has asked again, with consent, for the page that was sent there.
+func (k *Known) isWall(ctx context.Context, c *Capture) (is bool, _ error) {
+	if c.Kind == index.KindConsent {
+		return true, nil
+	} else if !c.IsHTML() || c.IsBehindNotice() || !c.Way().IsTarget() || c.Via == "" {
+		return false, nil
+	}
+	err := k.backWhere(ctx, c.Via, c.Time.Truncate(time.Second), showsPage, func(sent *Capture) bool {
+		is = sent.Crawl == c.Crawl && sent.IsBehindNotice()
+		return !is
+	})
+	return is, err
 }
 
 // Reach returns that of the running crawl. Nobody may change it.

@@ -166,7 +166,10 @@ func urlRow(encoded string) Row {
 	if !e.IsError() && !e.NeedsRetry() { // The seed tells whether a URL has been added since it went wrong.
 		e.Seed = 0
 	}
-	e.Title, e.Via, e.Detail, e.DurationMS, e.Token = "", "", "", 0, 0
+	e.Title, e.Detail, e.DurationMS, e.Token = "", "", 0, 0
+	if !e.IsHTML() || !e.Way().IsTarget() { // Otherwise it may be a wall, which shows by the page that was sent there.
+		e.Via = ""
+	}
 	return Row{e.URLKey(), string(e.Append(make([]byte, 0, 256)))}
 }
 

@@ -91,6 +91,7 @@ const (
 	KindAlias     = "alias"     // a redirect of our own, from another name of a saved page
 	KindFrame     = "frame"     // a page of one of the crawl's sites, first met in a frame of another
 	KindChallenge = "challenge" // a bot filter's test
+	KindConsent   = "consent"   // a seed or a redirect's target that seems to be only a notice that asks for consent
 	KindNotice    = "notice"    // a success whose title says that the page is missing, closed or only for members
 )
 

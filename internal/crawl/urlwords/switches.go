@@ -63,6 +63,12 @@ func IsSwitch(link, page string) bool {
 	return false
 }
 
+var namesConsent = regexp.MustCompile(`(?i)[/?&=](agree|zustimmen|(accept|allow|agree|set)[/_-]?(all|(all[_-]?)?cookies?|consent)|` +
+	`(cookies?|consent|gdpr)([_-]?consent)?[/_=-]?(accept(ed)?([_-]?all)?|allow|agreed?|yes|ok|true|1))($|[/?&=.])`).MatchString
+
+// GivesConsent reports whether a link is named like the answer to a notice, as /agree and /?cookies=accept are.
+func GivesConsent(link string) bool { return namesConsent(weburl.RequestURI(link)) }
+
 func chooses(parameter string) bool {
 	if len(parameter) < len("l=cy") || len(parameter) > maxSwitchBytes {
 		return false

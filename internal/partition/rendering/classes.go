@@ -117,7 +117,7 @@ func (q *Queue) enqueueFirst(page *wire.RenderPage) {
 // unless it has a query: most of those only name a heading of another route.
 func (q *Queue) certain(page *wire.RenderPage) bool {
 	_, route := crawl.SplitRoute(page.Url)
-	return q.crawl.Spec().Render == crawl.RenderAll || page.Blank || page.Scripts == 0 || crawl.NamesWayBack(page.Url, TurnedAway(page)) || route != "" && !strings.Contains(route, "?")
+	return q.crawl.Spec().Render == crawl.RenderAll || page.Blank || page.AsksConsent || page.Scripts == 0 || crawl.NamesWayBack(page.Url, TurnedAway(page)) || route != "" && !strings.Contains(route, "?")
 }
 
 func (q *Queue) wanted(page *wire.RenderPage) bool {

@@ -26,11 +26,9 @@ func TurnedAway(page *wire.RenderPage) string {
 	return ""
 }
 
-// mayBeWall reports whether a page has redirected to this one, which names the way back. It is rendered even if
-// it has no script, or lies out of scope.
+// mayBeWall reports whether a page reads like a notice, or names the way back to a page that has redirected to it.
+// Such a page is rendered even if it has no script, or lies out of scope.
 func mayBeWall(e crawl.Entry, result *wire.Result) bool {
-	if e.Details.Get(crawl.Chain) == "" || e.Path == "" || result.Status/100 != 2 || result.Scripts == 0 && len(result.Links) == 0 {
-		return false
-	}
-	return !crawl.Entry{Path: e.Path[:len(e.Path)-1]}.IsEmbed() && crawl.NamesWayBack(e.URL, e.Via)
+	mayLeadOn := result.Status/100 == 2 && (result.Scripts != 0 || len(result.Links) > 0)
+	return result.AsksConsent || mayLeadOn && e.IsTargetOfPage() && crawl.NamesWayBack(e.URL, e.Via)
 }

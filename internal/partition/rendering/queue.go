@@ -144,7 +144,9 @@ func (q *Queue) Offer(e crawl.Entry, result *wire.Result, routes []string) {
 	if !q.isShown(result) || e.IsEmbed() || result.Scripts == 0 && !q.mendsPages(e, result) {
 		return
 	}
-	q.offer(pageOf(e, result), q.enqueue)
+	if !mayBeWall(e, result) {
+		q.offer(pageOf(e, result), q.enqueue)
+	}
 	for _, route := range routes {
 		q.offerRoute(e, route, result.Scripts)
 	}
@@ -161,7 +163,7 @@ func pageOf(e crawl.Entry, result *wire.Result) *wire.RenderPage {
 	}
 	return &wire.RenderPage{
 		Url: e.URL, Path: e.Path, Depth: e.Depth, Seed: e.Seed, Via: e.Via, Trail: []byte(e.Details.Get(crawl.Trail)),
-		Scripts: result.Scripts, Blank: result.NeedsBrowser, Names: result.Names, OwnIds: []byte(e.Details.Get(crawl.OwnIDs)),
+		Scripts: result.Scripts, Blank: result.NeedsBrowser, AsksConsent: result.AsksConsent, Names: result.Names, OwnIds: []byte(e.Details.Get(crawl.OwnIDs)),
 	}
 }
 
@@ -235,13 +237,15 @@ func (q *Queue) offer(page *wire.RenderPage, take func(*wire.RenderPage)) {
 
 func (q *Queue) warnUnrendered(page *wire.RenderPage) {
 	if code := q.warningFor(q.classOf(page), page); code != "" {
-		q.crawl.Warn(code, 1, page.Url)
+		q.crawl.Warn(code, 1, Address(page))
 	}
 }
 
 // warningFor says nothing of a page that may well be whole: its class would pass it over, or the cluster was not meant to render.
 func (q *Queue) warningFor(c *class, page *wire.RenderPage) crawl.WarningCode {
-	if page.Blank {
+	if page.AsksConsent {
+		return crawl.WarnConsentWall
+	} else if page.Blank {
 		return crawl.WarnNeedsBrowser
 	} else if q.crawl.Spec().Render == crawl.RenderAll || q.served && q.wantedIn(c, page) {
 		return crawl.WarnNotRendered

@@ -220,12 +220,12 @@
     return !replacedContent && !(isChoice ? remains() : endsList);
   };
 
-  // showsLittleBut reports whether the page has hardly any text or links beside the notice in which a control lies.
-  tools.showsLittleBut = (number) => {
+  // beside counts the links and characters that the page shows outside the box in which a control lies.
+  tools.beside = (number) => {
     const e = present.get(number);
-    const notice = e && (overlayOf(e) ?? lineage(e, 3).at(-1));
-    const links = elements(body()).filter((a) => address(a) && !notice?.contains(a));
-    return links.length < FEW_LINKS && body().innerText.length - (notice?.innerText?.length ?? 0) < LITTLE_TEXT && !tools.asksPassword();
+    const box = e && (overlayOf(e) ?? lineage(e, 3).at(-1));
+    const links = elements(body()).filter((a) => address(a) && !box?.contains(a)).length;
+    return { links, text: links < FEW_LINKS ? body().innerText.length - (box?.innerText?.length ?? 0) : 0 };
   };
   tools.asksPassword = () => elements(document).some((e) => is(e, "input[type=password]") && visible(e));
 

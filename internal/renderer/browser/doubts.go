@@ -82,8 +82,9 @@ func (r *requests) proofOf(w want, c *control, p purpose) (least use, ok bool) {
 	defer r.mu.Unlock()
 	address := w.URL
 	sense, familiar := senseOfURL(address), r.shapes[shape(address)]
+	mayAgreeForUser := c.rank == rankAssent && r.page.Session != nil // No setting allows that.
 	switch {
-	case !w.doubtful || r.page.maySendAll(address):
+	case !w.doubtful || r.page.maySendAll(address) && !mayAgreeForUser:
 		return ignored, true
 	case p == changesSite:
 		return "", false
@@ -102,6 +103,8 @@ func (r *requests) proofOf(w want, c *control, p purpose) (least use, ok bool) {
 		return shown, true
 	case sense.has(change) && !familiar: // A tab may show a file about votes.
 		return shown, c.isTab() && strings.HasSuffix(address, ".json")
+	case mayAgreeForUser && w.isCall() && !familiar:
+		return shown, true
 	case c.isRouted(address), !w.Again && w.isCall() && routerData.MatchString(address):
 		return ignored, true
 	case !w.isCall():

@@ -17,6 +17,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/web/consent"
 	"github.com/harborlight/fairshare/internal/web/cookies"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -31,27 +32,43 @@ type Consent struct {
 // acceptsNotices is false for a crawl with secrets, which must not agree to anything in its user's name.
 func (p Page) acceptsNotices() bool { return p.Session == nil && !p.Passive }
 
+// A notice is alone if its page has fewer links and characters beside it.
+const fewLinks, littleText = 10, 2000
+
 // A notice is how the page stood before a control was pressed.
 type notice struct {
 	isAlone   bool // The page shows little else, or a redirect has led here that names the page to go back to. A page for signing in never is.
+	isBare    bool // It is alone, and shows next to nothing else. A short page with a banner is not bare.
 	resources int  // that the page had asked for
 	refusals  int  // of its requests and forms
 }
 
 func (r *reader) noticeBefore(c *control) (n notice) {
 	r.requests.locked(func() { n.resources, n.refusals = len(r.requests.order), r.requests.refusals })
-	switch sentHere := crawl.NamesWayBack(r.page.URL, r.page.From); {
-	case sentHere:
+	if crawl.NamesWayBack(r.page.URL, r.page.From) {
 		r.evaluate("!__fairshare.asksPassword()", &n.isAlone)
-	case !c.liesInNotice(): // It may be a switch of the language, which any page can have.
-		if (r.page.IsSeed || r.page.From != "") && !slices.ContainsFunc(r.all, func(c *control) bool { return c.Link != "" }) {
-			r.evaluate("__fairshare.showsLittleBut()", &n.isAlone)
-		}
-	case c.frame.context == 0:
-		r.evaluate(fmt.Sprintf("__fairshare.showsLittleBut(%d)", c.Number), &n.isAlone)
-	default:
-		r.evaluate("__fairshare.showsLittleBut()", &n.isAlone)
+		n.isBare = n.isAlone
+		return n
 	}
+	// A control outside a notice may be a switch of the language, which any page can have.
+	inNotice := c.liesInNotice()
+	if !inNotice && !r.page.IsSeed && r.page.From == "" || !inNotice && c.Link != "" && c.Link != r.page.From {
+		return n
+	}
+	var beside struct{ Links, Text int }
+	number := c.Number
+	if c.frame.context != 0 {
+		number = 0 // The whole frame is the notice.
+	}
+	asksPassword := false
+	r.evaluate(fmt.Sprintf("__fairshare.beside(%d)", number), &beside)
+	if beside.Links >= fewLinks || beside.Text >= littleText {
+		return n
+	} else if r.evaluate("__fairshare.asksPassword()", &asksPassword); asksPassword {
+		return n
+	}
+	n.isBare = beside.Links <= consent.MaxOtherLinks && beside.Text <= consent.MaxOtherText
+	n.isAlone = n.isBare || inNotice || r.page.IsSeed && beside.Links == 0
 	return n
 }
 
@@ -104,8 +121,11 @@ func (r *reader) judgeReload(c *control, n notice) {
 // judgeRefusal finds a wall that stays because the crawl does not send its answer.
 func (r *reader) judgeRefusal(c *control, n notice) {
 	refused := false
-	r.requests.locked(func() { refused = r.requests.refusals > n.refusals })
-	if refused && c.rank == rankAssent && n.isAlone && r.stillShows(c) {
+	r.requests.locked(func() {
+		isWithheld := func(res *resource) bool { return res.missed && res.doubtful && res.forScripts }
+		refused = r.requests.refusals > n.refusals || !r.page.acceptsNotices() && slices.ContainsFunc(r.requests.order[n.resources:], isWithheld)
+	})
+	if refused && c.rank == rankAssent && n.isBare && r.stillShows(c) {
 		r.requests.locked(func() { r.requests.found.Walled = true })
 	}
 }
@@ -140,7 +160,7 @@ func (r *reader) agreeByForm(c *control, n notice, f *form) {
 	if answer.toCome {
 		return
 	} else if answer.status == 0 || answer.status >= http.StatusBadRequest {
-		r.requests.locked(func() { r.requests.found.Walled = r.requests.found.Walled || n.isAlone })
+		r.requests.locked(func() { r.requests.found.Walled = r.requests.found.Walled || n.isBare })
 		return
 	}
 	goal, _ := crawl.SplitRoute(r.page.URL)

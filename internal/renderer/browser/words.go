@@ -6,6 +6,8 @@ package browser
 import (
 	"strings"
 	"unicode"
+
+	"github.com/harborlight/fairshare/internal/web/consent"
 )
 
 // A sense is what some words hint at.
@@ -108,10 +110,8 @@ var labelWords = newVocabulary(map[sense]string{
 		vind-ik stem volgen opslaan verwijderen gilla rösta följ spara lubię głosuj zagłosuj obserwuj zapisz usuń beğen oy-ver kaydet
 		нравится голосовать проголосовать подписаться сохранить купить удалить пожаловаться подобається أعجبني إعجاب تصويت اشترك حذف
 		いいね 投票 フォロー 保存 購入 削除 カート 赞 讚 关注 收藏 订阅 购买 删除 좋아요 투표 구독 삭제 👍 👎 ♥ ❤ ♡ ★ ☆ 👏`,
-	privacy: `cookie cookies consent privacy datenschutz einwilligung zustimmung consentement confidentialité privacidad consentimiento privacidade
-		consenso toestemming kakor evästeitä ciasteczka çerez çerezler куки クッキー 隐私 쿠키`,
-	assent: `accept agree allow ok akzeptieren zustimmen einverstanden annehmen accepter accepte aceptar acepto aceitar aceito accetta accetto accepteren
-		akkoord godkänn acceptera godta hyväksy akceptuję zgadzam souhlasím přijmout elfogadom kabul принять согласен прийняти αποδοχή موافق أوافق قبول setuju 同意 接受 동의`,
+	privacy: consent.PrivacyWords,
+	assent:  consent.AssentWords,
 	retreat: `close back previous reject decline without necessary schließen zurück ablehnen notwendige fermer précédent refuser sans cerrar anterior rechazar
 		fechar chiudi rifiuta sluiten weigeren закрыть назад 閉じる しない 关闭 不同意 닫기 × ✕ ✖ ‹ « ← ❮`,
 })

@@ -190,6 +190,8 @@ func Search(x *fetch.Exchange, p Provenance, scope *crawl.Scope, proceed func() 
 	}
 	if !from.IsEmbed() && s.isChallenge(x, doc, &found) { // A frame with a test may be a part of a form.
 		found.Entry.Kind = index.KindChallenge
+	} else if !isLeaf && asksConsent(from, x.Status, doc) {
+		found.Entry.Kind = index.KindConsent
 	} else if !summary.IsList && x.Status/100 == 2 && isNotice(summary.Title) {
 		found.Entry.Kind = index.KindNotice
 	}
