@@ -14,5 +14,5 @@
 **What failed.** The first version brought a box into view and moved it in one step, so a chat lost its last message. It also crossed a grid's next row only if the last row had brought something, and lost 6 of 20 cells. And it took the Leaflet map of `lab/sites` for a very long box, which made 12 pages warn. Leaflet puts its box back after each step, so such a box is now left alone.
 
 ## Tests that were replaced
-- `TestEndlessListsEnd` wanted an endless list to end after exactly 50 screens. It now wants the list to end between 100 and 150 batches, with a warning. Its cursor's 101st query is reported in `Cut`, and no longer in `Uncaptured`.
+- `TestEndlessListsEnd` wanted an endless list to end after exactly 50 screens. It now wants the list to end between 100 and 150 batches, with a warning. Its cursor's 101st query is reported in `Cut`, and no longer in `Uncaptured`. An independent check found the replacement as strict: it bounds the list on both sides, and demands the warning.
 - The first case of `TestABoxThatIsNotScrolledToItsEndSaysSo` wanted a warning for a long box that never loads anything, which was a false one. Its box now loads something far down, and must warn. The author of that change replaced it, and nobody else has checked that.

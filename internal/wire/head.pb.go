@@ -2504,12 +2504,13 @@ type RenderPage struct {
 	Earlier       []string               `protobuf:"bytes,11,rep,name=earlier,proto3" json:"earlier,omitempty"`        // browser.Result.Earlier
 	Names         []byte                 `protobuf:"bytes,12,opt,name=names,proto3" json:"names,omitempty"`            // as in Result, or those of them that matter
 	Via           string                 `protobuf:"bytes,100,opt,name=via,proto3" json:"via,omitempty"`
-	Trail         []byte                 `protobuf:"bytes,101,opt,name=trail,proto3" json:"trail,omitempty"`                             // the detail crawl.Trail that it came with
-	OwnTrail      []byte                 `protobuf:"bytes,102,opt,name=own_trail,json=ownTrail,proto3" json:"own_trail,omitempty"`       // that of its links, once a round has shown something new
-	OwnIds        []byte                 `protobuf:"bytes,110,opt,name=own_ids,json=ownIds,proto3" json:"own_ids,omitempty"`             // the detail crawl.OwnIDs for what its scripts ask for
-	Shown         int64                  `protobuf:"varint,13,opt,name=shown,proto3" json:"shown,omitempty"`                             // the most that a round has shown: see renderer/lists.go
-	FreeRounds    int32                  `protobuf:"varint,14,opt,name=free_rounds,json=freeRounds,proto3" json:"free_rounds,omitempty"` // those of the rounds that do not count towards their bound
-	CpuMs         int64                  `protobuf:"varint,15,opt,name=cpu_ms,json=cpuMs,proto3" json:"cpu_ms,omitempty"`                // that its rounds have been charged
+	Trail         []byte                 `protobuf:"bytes,101,opt,name=trail,proto3" json:"trail,omitempty"`                                 // the detail crawl.Trail that it came with
+	OwnTrail      []byte                 `protobuf:"bytes,102,opt,name=own_trail,json=ownTrail,proto3" json:"own_trail,omitempty"`           // that of its links, once a round has shown something new
+	OwnIds        []byte                 `protobuf:"bytes,110,opt,name=own_ids,json=ownIds,proto3" json:"own_ids,omitempty"`                 // the detail crawl.OwnIDs for what its scripts ask for
+	Shown         int64                  `protobuf:"varint,13,opt,name=shown,proto3" json:"shown,omitempty"`                                 // the most that a round has shown: see renderer/lists.go
+	FreeRounds    int32                  `protobuf:"varint,14,opt,name=free_rounds,json=freeRounds,proto3" json:"free_rounds,omitempty"`     // those of the rounds that do not count towards their bound
+	AsksConsent   bool                   `protobuf:"varint,195,opt,name=asks_consent,json=asksConsent,proto3" json:"asks_consent,omitempty"` // as in Result
+	CpuMs         int64                  `protobuf:"varint,15,opt,name=cpu_ms,json=cpuMs,proto3" json:"cpu_ms,omitempty"`                    // that its rounds have been charged
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2668,6 +2669,13 @@ func (x *RenderPage) GetFreeRounds() int32 {
 		return x.FreeRounds
 	}
 	return 0
+}
+
+func (x *RenderPage) GetAsksConsent() bool {
+	if x != nil {
+		return x.AsksConsent
+	}
+	return false
 }
 
 func (x *RenderPage) GetCpuMs() int64 {
@@ -4451,7 +4459,7 @@ const file_head_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"F\n" +
 	"\fSpilledPages\x12 \n" +
 	"\x03ref\x18\x01 \x01(\v2\x0e.fairshare.RefR\x03ref\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x05R\x05count\"\xce\x03\n" +
+	"\x05count\x18\x02 \x01(\x05R\x05count\"\xf2\x03\n" +
 	"\n" +
 	"RenderPage\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
@@ -4475,7 +4483,8 @@ const file_head_proto_rawDesc = "" +
 	"\aown_ids\x18n \x01(\fR\x06ownIds\x12\x14\n" +
 	"\x05shown\x18\r \x01(\x03R\x05shown\x12\x1f\n" +
 	"\vfree_rounds\x18\x0e \x01(\x05R\n" +
-	"freeRounds\x12\x15\n" +
+	"freeRounds\x12\"\n" +
+	"\fasks_consent\x18\xc3\x01 \x01(\bR\vasksConsent\x12\x15\n" +
 	"\x06cpu_ms\x18\x0f \x01(\x03R\x05cpuMs\"l\n" +
 	"\tRedirects\x12\x18\n" +
 	"\aawaited\x18\x01 \x03(\x06R\aawaited\x12\x16\n" +
