@@ -4,8 +4,10 @@ package ledger
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/ledger/rules"
@@ -20,13 +22,22 @@ type AskClock func(context.Context) time.Time
 // A clockVote is a time that most clocks had reached. It goes on by the monotonic clock until the next.
 type clockVote struct{ reached, heard time.Time }
 
-func (l *Ledger) followClocks(ctx context.Context) {
+// An agreedClock knows how far this coordinator may trust its own clock. It compares that with the time that has
+// really passed, and with the other coordinators' clocks. It is safe for concurrent use.
+type agreedClock struct {
+	own          steadyClock
+	others       []AskClock
+	isOverridden func() bool               // see Config
+	vote         atomic.Pointer[clockVote] // nil before the first
+}
+
+func (c *agreedClock) followOthers(ctx context.Context, log *slog.Logger) {
 	var reminder wait.Reminder
-	for more := len(l.clocks) > 0; more; more = wait.Sleep(ctx, clockVoteInterval) {
+	for more := len(c.others) > 0; more; more = wait.Sleep(ctx, clockVoteInterval) {
 		asking, cancel := context.WithTimeout(ctx, clockVoteInterval)
-		readings := make([]time.Time, len(l.clocks))
+		readings := make([]time.Time, len(c.others))
 		var calls sync.WaitGroup
-		for i, ask := range l.clocks {
+		for i, ask := range c.others {
 			calls.Go(func() { readings[i] = ask(asking) })
 		}
 		calls.Wait()
@@ -34,30 +45,30 @@ func (l *Ledger) followClocks(ctx context.Context) {
 		readings = append(readings, time.Now().Round(0))
 		slices.SortFunc(readings, time.Time.Compare)
 		if reached := readings[(len(readings)-1)/2]; !reached.IsZero() {
-			l.clockVote.Store(&clockVote{reached, time.Now()})
+			c.vote.Store(&clockVote{reached, time.Now()})
 		}
-		if lead := l.clockLead(); lead > time.Minute && reminder.Due() {
-			l.log.Warn("this machine's clock is ahead of the other coordinators', so schedules go by theirs", "by", lead.Round(time.Minute))
+		if lead := c.lead(); lead > time.Minute && reminder.Due() {
+			log.Warn("this machine's clock is ahead of the other coordinators', so schedules go by theirs", "by", lead.Round(time.Minute))
 		}
 	}
 }
 
-// clockLead returns how far this clock is ahead of most, beyond clockStep.
-func (l *Ledger) clockLead() time.Duration {
-	vote := l.clockVote.Load()
+// lead returns how far this clock is ahead of most, beyond clockStep.
+func (c *agreedClock) lead() time.Duration {
+	vote := c.vote.Load()
 	if vote == nil {
 		return 0
 	}
 	return max(0, time.Since(vote.reached)-time.Since(vote.heard)-clockStep)
 }
 
-// doubtsClock is true while this clock has jumped ahead, and until it has been compared with the others.
-func (l *Ledger) doubtsClock() bool {
-	return l.clock.isAhead() || len(l.clocks) > 0 && l.clockVote.Load() == nil && (l.isOverridden == nil || !l.isOverridden())
+// isInDoubt is true while this clock has jumped ahead, and until it has been compared with the others.
+func (c *agreedClock) isInDoubt() bool {
+	return c.own.isAhead() || len(c.others) > 0 && c.vote.Load() == nil && (c.isOverridden == nil || !c.isOverridden())
 }
 
 // AgreedTime is this coordinator's time, unless that is ahead of most others'.
-func (l *Ledger) AgreedTime() time.Time { return time.Now().Add(-l.clockLead()) }
+func (l *Ledger) AgreedTime() time.Time { return time.Now().Add(-l.clock.lead()) }
 
 // Ago returns the latest time that most clocks call so long ago, and since which the cluster has seen so much pass.
 func (l *Ledger) Ago(age time.Duration) time.Time {

@@ -10,7 +10,7 @@ import (
 
 // SetClockStep makes the wall clock seem to have been stepped so far since the process began.
 func (l *Ledger) SetClockStep(by time.Duration) {
-	l.clock.reading.Store(new(func() time.Duration { return by }))
+	l.clock.own.reading.Store(new(func() time.Duration { return by }))
 }
 
 // CreateOldToken makes a named token of the operator's as a release without a keyring did.

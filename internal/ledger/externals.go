@@ -2,20 +2,10 @@ package ledger
 
 import (
 	"context"
-	"time"
 
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire"
 )
-
-// ExternalSources is rules.Collections.ExternalSources.
-func (l *Ledger) ExternalSources() (due, others map[string]*wire.ExternalSource) {
-	due = View(l, func(s *rules.State) (due map[string]*wire.ExternalSource) {
-		due, others = s.Collections.ExternalSources(time.Now())
-		return due
-	})
-	return due, others
-}
 
 // DoubtOverlisted is rules.Collections.DoubtOverlisted.
 func (l *Ledger) DoubtOverlisted(ctx context.Context) error {

@@ -100,10 +100,7 @@ type Ledger struct {
 
 	coordinators []AskQuiet
 	beats        beats
-	clock        steadyClock
-	clocks       []AskClock
-	isOverridden func() bool
-	clockVote    atomic.Pointer[clockVote]
+	clock        agreedClock
 
 	applicants    chan *applicant
 	random        *rand.Rand
@@ -142,8 +139,7 @@ func New(config Config) *Ledger {
 		applicants:    make(chan *applicant, kv.Backlog),
 		random:        rand.New(sharedSource{}),
 		coordinators:  config.Coordinators,
-		clocks:        config.Clocks,
-		isOverridden:  config.IsOverridden,
+		clock:         agreedClock{others: config.Clocks, isOverridden: config.IsOverridden},
 		beats:         beats{forgot: time.Now(), last: map[string]time.Time{}},
 	}
 	l.SetLoads(nil)
@@ -160,8 +156,8 @@ func (l *Ledger) Run(ctx context.Context, data kv.KV) error {
 	defer admission.Wait()
 	defer cancel()
 	admission.Go(func() { l.runAdmission(ctx) })
-	admission.Go(func() { l.clock.follow(ctx, l.log) })
-	admission.Go(func() { l.followClocks(ctx) })
+	admission.Go(func() { l.clock.own.follow(ctx, l.log) })
+	admission.Go(func() { l.clock.followOthers(ctx, l.log) })
 	return l.mirror.Run(ctx, data, l.renewals, l.commits, l.control)
 }
 

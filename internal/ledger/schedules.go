@@ -66,7 +66,7 @@ func (l *Ledger) EditSchedule(ctx context.Context, call *Call, id, key string, e
 
 // PruningSchedules returns those whose runs are deleted at some age, and none while the clock is in doubt.
 func (l *Ledger) PruningSchedules() []Schedule {
-	if l.doubtsClock() {
+	if l.clock.isInDoubt() {
 		return nil
 	}
 	return View(l, (*rules.Schedules).Pruning)
@@ -83,7 +83,7 @@ func (term *Term) makeRuns(ctx context.Context) error {
 	paces := &wait.Paces{PerSecond: runsPerSecond, Burst: runBurst}
 	allow := func(tenant string) bool { return paces.Of(tenant).Allow() }
 	for began := time.Now(); wait.Sleep(ctx, time.Until(began.Add(runInterval))); {
-		if began = time.Now(); term.Ledger.doubtsClock() {
+		if began = time.Now(); term.Ledger.clock.isInDoubt() {
 			continue
 		}
 		now := term.Ledger.AgreedTime()

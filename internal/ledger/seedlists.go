@@ -51,7 +51,7 @@ func (l *Ledger) AddSeeds(ctx context.Context, call *Call, id, key, list string,
 // DropSeedLists closes the lists that have expired, and forgets those that nothing needs. It reports whether there were any of the latter.
 func (term *Term) DropSeedLists(ctx context.Context) (bool, error) {
 	var expired []string
-	if !term.Ledger.doubtsClock() {
+	if !term.Ledger.clock.isInDoubt() {
 		expired = Ask(term.Ledger, (*rules.SeedLists).Expired, term.Ledger.AgreedTime())
 	}
 	if err := updateEach(ctx, term, expired, rules.HeadsPerTxn, func(s *rules.State, t *rules.Tx, id string) { s.SeedLists.Close(t, id) }); err != nil {

@@ -75,7 +75,7 @@ func (term *Term) DropFiles(ctx context.Context) error {
 
 // ExpireRequests forgets the idempotency keys that were first used before a time, unless their crawls are in the ledger.
 func (term *Term) ExpireRequests(ctx context.Context, before time.Time) error {
-	if term.Ledger.doubtsClock() {
+	if term.Ledger.clock.isInDoubt() {
 		return nil
 	}
 	before = term.Ledger.Ago(time.Since(before))

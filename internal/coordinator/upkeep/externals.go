@@ -9,6 +9,8 @@ import (
 
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog/tree"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
 
 const (
@@ -29,7 +31,7 @@ func (k *externalKeeper) settle(ctx context.Context) error {
 	if err := k.cfg.Ledger.DoubtOverlisted(ctx); err != nil {
 		return err
 	}
-	due, others := k.cfg.Ledger.ExternalSources()
+	due, others := ledger.Ask2(k.cfg.Ledger, (*rules.Collections).ExternalSources, time.Now())
 	maps.DeleteFunc(k.seen, func(_ string, at time.Time) bool { return time.Since(at) > externalRest })
 	most := len(due) + externalsReviewed
 	for id, external := range others {
