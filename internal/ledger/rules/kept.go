@@ -1,8 +1,10 @@
 package rules
 
-// A crawl that is deleted while another may need its pages is only kept out of sight. It is in use while it has a retry, or is the base
-// of a schedule or of a crawl in the ledger, or one of those needs it (needs.go). Once it is idle, the leader examines what retired
-// crawls and its collection need of it (package catalog). If anything, it is needed, until another deletion puts that in doubt.
+// A deleted crawl is hidden, but it is kept while other crawls may need its records. A kept crawl is in one of three states:
+//
+//	in use: it has a retry, or it is the base of a schedule or of a crawl in the ledger, or such a crawl needs it (needs.go).
+//	idle:   none of that holds. The leader examines what retired crawls and its collection need of it (package catalog).
+//	needed: the leader has found such a need. Another deletion puts that in doubt, and the leader examines the crawl again.
 
 import (
 	"maps"
