@@ -78,7 +78,7 @@ func (router *Router) admit(rt Route) func(huma.Context, func(huma.Context)) {
 			defer admitted.leave()
 			defer func() { limiter.charge((bodyBytes(r) + w.(*replyWriter).jsonBytes) / BytesPerCall) }()
 			if rt.kind() == Uploads || rt.Work == FileUpload || rt.Work == Download || rt.Accepts.has(Password) {
-				defer router.cutOnRecall(r, rt, caller.Consistency, arrived)()
+				defer router.cutOnRecall(r, rt, arrived)()
 			}
 			if rt.Upload == nil && bodyBytes(r) > SmallBodyBytes {
 				decoded, free, err := router.receive(r, caller.Tenant)

@@ -52,13 +52,14 @@ func (router *Router) checkCaller(r *http.Request, rt Route) (Caller, error) {
 
 // cutOnRecall ends a long call if its token or link is recalled, until stop is called. A link may expire meanwhile.
 // A download also ends if this coordinator cannot tell. An upload goes on, since its transaction will find out.
-func (router *Router) cutOnRecall(r *http.Request, rt Route, consistency ledger.Consistency, arrived time.Time) (stop func()) {
+func (router *Router) cutOnRecall(r *http.Request, rt Route, arrived time.Time) (stop func()) {
 	ctx, cancel := context.WithCancel(r.Context())
 	r = r.Clone(ctx) // handlers change their headers
 	var watcher sync.WaitGroup
 	watcher.Go(func() {
 		for wait.Sleep(ctx, recheckEvery) {
-			_, err := router.cfg.Authenticator.Authenticate(r, consistency, rt.Accepts, arrived)
+			// Each check counts as a new request, or the barrier of the last check would serve this one too.
+			_, err := router.cfg.Authenticator.Authenticate(r, consistencyFor(r, rt), rt.Accepts, arrived)
 			if err = cmp.Or(err, router.checkContact()); errors.Is(err, ErrUnauthorized) || err != nil && ctx.Err() == nil && !rt.changes() {
 				connOf(r).cut()
 				return
