@@ -62,3 +62,5 @@ Short visits have made no crawl slower. These are the seconds from the first req
 | 1000 | 11.2 | 11.2 | 22.2 | 11.2 |
 
 Beside three crawls that filled all slots, the first two rows stayed the same.
+
+A run of `lab/promises` with a calm of 10 s broke promise 13: a crawl that embeds a shared host took 5.5 times as long as alone. Those crawls have three pages, so short visits cannot touch them. [Entry 63](63-changed-tests-checked.md) has the same breach from long before. The judge wants only such a crawl's start to be free of faults, and the likely cause is again that it ran into the storm. With a calm of 70 s the promise held.
