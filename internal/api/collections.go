@@ -96,5 +96,9 @@ type Capture struct {
 	Offset    string `json:"offset"`
 	Filename  string `json:"filename"`
 
+	// Method and RequestBody are empty for a GET.
+	Method      string `json:"method,omitempty"`
+	RequestBody string `json:"requestBody,omitempty"`
+
 	ExactTimestamp string `json:"exact_timestamp"`
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/api/client"
 	"github.com/harborlight/fairshare/internal/archive/cdx"
+	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
 )
 
@@ -161,7 +162,11 @@ func capturesCommand() *cobra.Command {
 		row(w, "TIME", "STATUS", "TYPE", "CRAWL", "URL")
 		for _, c := range captures {
 			id, _, _ := strings.Cut(c.Filename, ".")
-			row(w, c.Timestamp, c.Status, clip(cmp.Or(c.MIME, "-"), 30), id, link.to(c.ExactTimestamp, c.URL))
+			url := index.WithMethod(c.URL, c.Method) // A link to the URL alone would show what a GET has got there.
+			if c.RequestBody != "" {
+				url += "&" + c.RequestBody
+			}
+			row(w, c.Timestamp, c.Status, clip(cmp.Or(c.MIME, "-"), 30), id, link.to(c.ExactTimestamp, url))
 		}
 		if len(captures) == params.Limit {
 			row(w, "There may be more; raise --limit.")

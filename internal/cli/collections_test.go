@@ -1,9 +1,13 @@
 package cli_test
 
 import (
+	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -43,4 +47,47 @@ func TestACollectionCanBeKeptFromTheCommandLine(t *testing.T) {
 	sh.run(2, "collection", "create", "bad", "--metadata", "colour=red")
 	prints("deleted", "collection delete news")
 	sh.run(4, "collection", "show", "news")
+}
+
+func TestTheLinkToAPostsCaptureGivesThatCapture(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t)
+	sh := newShell(t, "FAIRSHARE_URL="+cluster.URL, "FAIRSHARE_TOKEN="+cluster.Token)
+	var records strings.Builder
+	want := []string{"the answer to ", "the answer to page=2", "the answer to q=books+on+c%23&page=3"}
+	for i, answer := range want {
+		request := "GET /list HTTP/1.1\r\n\r\n"
+		if form := strings.TrimPrefix(answer, want[0]); form != "" {
+			request = fmt.Sprintf("POST /list HTTP/1.1\r\nContent-Type: application/x-www-form-urlencoded\r\nContent-Length: %d\r\n\r\n%s", len(form), form)
+		}
+		const record = "WARC/1.1\r\nWARC-Type: %s\r\nWARC-Target-URI: http://a.test/list\r\nWARC-Date: 2020-01-01T00:00:00Z\r\n%s\r\nContent-Length: %d\r\n\r\n%s\r\n\r\n"
+		response := fmt.Sprintf("HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s", len(answer), answer)
+		fmt.Fprintf(&records, record, "response", fmt.Sprintf("WARC-Record-ID: <urn:test:%d>", i), len(response), response)
+		fmt.Fprintf(&records, record, "request", fmt.Sprintf("WARC-Concurrent-To: <urn:test:%d>", i), len(request), request)
+	}
+	file := filepath.Join(t.TempDir(), "list.warc")
+	if err := os.WriteFile(file, []byte(records.String()), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	sh.run(0, "collection", "create", "shop", "--access", "public")
+	sh.run(0, "import", file, "--collection", "shop")
+
+	var links, got []string
+	localtest.Eventually(t, "the captures are listed", func() bool {
+		out, _ := sh.run(0, "collection", "captures", "shop", "a.test/list*")
+		links = regexp.MustCompile(`http://\S+`).FindAllString(out, -1)
+		return len(links) == len(want)
+	})
+	for _, link := range links {
+		response, err := http.Get(link)
+		if err != nil {
+			t.Fatal(err)
+		}
+		body, _ := io.ReadAll(response.Body)
+		response.Body.Close()
+		got = append(got, string(body))
+	}
+	if slices.Sort(got); !slices.Equal(got, want) {
+		t.Errorf("%q give %.60q", links, got)
+	}
 }

@@ -14,7 +14,7 @@ import (
 )
 
 func fieldNames() []string {
-	return []string{"urlkey", "timestamp", "url", "mime", "status", "digest", "length", "offset", "filename", "exact_timestamp"}
+	return []string{"urlkey", "timestamp", "url", "mime", "status", "digest", "length", "offset", "filename", "requestBody", "method", "exact_timestamp"}
 }
 
 // fieldNamed also knows the names that the Wayback Machine uses.

@@ -19,8 +19,23 @@ func (r *request) exactly(ctx context.Context, l link) (*collection.Capture, err
 	if len(l.stamp) != index.ExactDigits || r.Method == http.MethodPost {
 		return nil, errNotArchived
 	}
+	c, err := r.exactlyUnder(ctx, l, l.url)
+	if page, form, isPost := strings.Cut(l.url, postMark); err == errNotArchived && isPost && strings.Contains(page, "?") {
+		// A line's requestBody has a form as it was sent, with + for a space. The key has it decoded.
+		sent := index.Named(page[:len(page)-1])
+		sent.SetPost("application/x-www-form-urlencoded", form)
+		return r.exactlyUnder(ctx, l, sent.ReplayURL())
+	}
+	return c, err
+}
+
+// postMark stands between a POST's URL, with a ? or an &, and its body.
+const postMark = "__wb_method=POST&"
+
+// exactlyUnder looks among the captures that have the key of a URL.
+func (r *request) exactlyUnder(ctx context.Context, l link, url string) (*collection.Capture, error) {
 	var named []collection.Capture
-	key := index.URLPrefix(l.url) + l.stamp[:len(stampLayout)]
+	key := index.URLPrefix(url) + l.stamp[:len(stampLayout)]
 	for c, err := range r.captures.Scan(ctx, key, key+"~", false) {
 		if err != nil {
 			return nil, err
