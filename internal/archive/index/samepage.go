@@ -24,6 +24,7 @@ func PageOf(url string) string {
 	var parameters []string
 	for parameter := range strings.SplitSeq(query, "&") {
 		if parameter != "" && !isSid(parameter) {
+			parameter = strings.ReplaceAll(parameter, "+", " ") // A search for c++ is written c%2B%2B.
 			parameters = append(parameters, Printable(unescapeFully(parameter), "%&"))
 		}
 	}

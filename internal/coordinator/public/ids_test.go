@@ -20,6 +20,7 @@ func TestAURLNeverGetsTheBodyOfAnotherButIsOfferedIt(t *testing.T) {
 		[5]string{"response", url("XTCsid", "a"), "01-02", "200 OK", "a shop"},
 		[5]string{"response", "http://a.test/cart;jsessionid=1A", "01-02", "200 OK", "a cart"},
 		[5]string{"response", "http://a.test/story?utm_source=feed", "01-02", "200 OK", "a story"},
+		[5]string{"response", "http://a.test/find?q=a+b", "01-02", "200 OK", "two words"},
 		[5]string{"response", "http://www2.a.test/old", "01-02", "200 OK", "another server's"},
 		[5]string{"response", "http://a.test/watch?v=AbC&t=1", "01-02", "200 OK", "a film"})
 	host, captures := public.ViewersPlace("City Library", "news")
@@ -27,7 +28,7 @@ func TestAURLNeverGetsTheBodyOfAnotherButIsOfferedIt(t *testing.T) {
 	for asked, similar := range map[string]string{
 		url("newsid", "c"): url("newsid", "")[:20], url("campusid", "c"): url("campusid", "a"), url("XTCsid", "c"): url("XTCsid", "a"),
 		"http://a.test/story?utm_source=mail": "story?utm_source=feed", "http://a.test/watch?v=abc&t=1": "watch?v=AbC",
-		"http://www.a.test/old": "www2.a.test/old", "http://www3.a.test/old": "www2.a.test/old",
+		"http://www.a.test/old": "www2.a.test/old", "http://www3.a.test/old": "www2.a.test/old", "http://a.test/find?q=a%2Bb": "/find?q=a",
 	} {
 		for _, way := range []string{"/2020id_/", "/2020/", "/timemap/link/", "/*/", "/"} {
 			get(t, 404, p+way+asked).says(similar, 1).has("Memento-Datetime", "")
