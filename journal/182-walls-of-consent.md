@@ -29,3 +29,8 @@ A page's source is now read too, for crawls without a browser ([1953](bugs/1953-
 - *Ask with the cookie once, and give it to the crawl only if the answer has new links.* That would tell a language from a wall by behaviour. But the trial would be a third capture, and a teaser has the same links as its article. Not built.
 - *Fetch every temporary redirect's target again in each watch*, for [1820](bugs/1820-known-wall-is-not-passed.md). A link such as `/latest` would save its story in each run. Not built.
 - The first fix of 1950 wanted a page without any link. That lost a wall in an unknown language, which linked to its imprint.
+
+## Tests that were replaced
+Nobody but their author has checked these two changes.
+- `TestANoticeThatOnlyTheBrowserMindsCostsNoRequest` had a page of two words, which looks like [a wall that hides its notice](bugs/1957-wall-that-hides-its-notice.md). Its page now has 40 words. The assertion is the same.
+- `TestTheItemsOfAListThatIsCutShortAreSavedAsSeeds` had its item at a box's end, where the browser now finds it. The item now lies in the middle. The assertions are the same.

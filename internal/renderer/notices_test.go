@@ -47,6 +47,7 @@ var walls = map[string]wall{
 	"innerother": {at: "http://cmp.test/consent?back=", controls: button(`location = new window.URL('/ag' + 'ree' + location.search, 'BACK')`), homeFree: true},
 	"innerdrawn": {at: "/consent", controls: `<p id=p><script>p.innerHTML = "<button>Accept all</button>"; p.firstChild.onclick = () => { ` + setCookie + `location = "/" }</script>`, homeFree: true},
 	"innerfixed": {at: "http://consent.innerfixed.test/consent", controls: button(setCookie + `location = 'http://innerfixed.test/'`), homeFree: true},
+	"library":    {controls: button(setCookie+`location.reload()`) + `<script>document.cookie && document.querySelector('.cookie-wall').remove()</script>`},
 	"refusal":    {controls: button(setCookie + `location.reload()`), status: http.StatusForbidden},
 	"form":       {at: "/consent?back=", controls: byForm, needs: "posts"},
 	"formbare":   {at: "/consent", controls: `</div><form method=post action=/agree><input type=submit value=Agree></form><div>`, needs: "posts"},
@@ -182,7 +183,7 @@ func TestASignedInCrawlAgreesToNothingButTakesItsUsersConsent(t *testing.T) {
 
 func TestANoticeThatOnlyTheBrowserMindsCostsNoRequest(t *testing.T) {
 	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
-		fmt.Fprint(w, `<!DOCTYPE html><p>The text.</p><dialog id=d class=cookies>We use cookies.`+button(setCookie+`location.reload()`)+`</dialog><script>document.cookie || d.show()</script>`)
+		fmt.Fprint(w, `<!DOCTYPE html><p>`+strings.Repeat("The text. ", 20)+`</p><dialog id=d class=cookies>We use cookies.`+button(setCookie+`location.reload()`)+`</dialog><script>document.cookie || d.show()</script>`)
 	})
 	done := web.Finished(t, localtest.Hasty("http://a.test/page"))
 	if got := web.take("GET a.test/page"); len(got) != 1 || warns(done, crawl.WarnConsentWall) {

@@ -99,7 +99,7 @@ func TestAListThatOnlyAScriptPagesThroughIsFollowedToItsEnd(t *testing.T) {
 func TestTheItemsOfAListThatIsCutShortAreSavedAsSeeds(t *testing.T) {
 	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/" {
-			io.WriteString(w, `<!DOCTYPE html><div style="height:99px;overflow:auto" onscroll="scrollTop > 90000 && (innerHTML = '<a hr' + 'ef=/it' + 'em>x</a>')"><p style="height:99999px"></div><script></script>`)
+			io.WriteString(w, `<!DOCTYPE html><div style="height:99px;overflow:auto" onscroll="scrollTop > 50000 && (firstChild.innerHTML = '<a hr' + 'ef=/' + (scrollTop < 90000 ? 'it' + 'em' : 'la' + 'st') + '>x</a>')"><p style="height:99999px"></div><script></script>`)
 		}
 	})
 	done := web.Finished(t, localtest.Hasty("http://a.test/"))

@@ -4,7 +4,7 @@ package browser
 //
 // The browser presses the notice's button as it does any other. Most notices then only hide, or the page reloads without
 // the notice, and the server has no part in that. The server has a part if the page goes elsewhere, or still shows the notice
-// after a reload. The crawl then gets the new cookies, and asks for the page again: see crawl.BehindNotice.
+// or nothing at all after a reload. The crawl then gets the new cookies, and asks for the page again: see crawl.BehindNotice.
 
 import (
 	"fmt"
@@ -55,21 +55,32 @@ func (r *reader) noticeBefore(c *control) (n notice) {
 	if !inNotice && !r.page.IsSeed && r.page.From == "" || !inNotice && c.Link != "" && c.Link != r.page.From {
 		return n
 	}
-	var beside struct{ Links, Text int }
 	number := c.Number
 	if c.frame.context != 0 {
 		number = 0 // The whole frame is the notice.
 	}
-	asksPassword := false
-	r.evaluate(fmt.Sprintf("__fairshare.beside(%d)", number), &beside)
+	beside, asksPassword := r.beside(number), false
 	if beside.Links >= fewLinks || beside.Text >= littleText {
 		return n
 	} else if r.evaluate("__fairshare.asksPassword()", &asksPassword); asksPassword {
 		return n
 	}
-	n.isBare = beside.Links <= consent.MaxOtherLinks && beside.Text <= consent.MaxOtherText
+	n.isBare = beside.isBare()
 	n.isAlone = n.isBare || inNotice || r.page.IsSeed && beside.Links == 0
 	return n
+}
+
+// An amount is how many links and characters a page shows.
+type amount struct{ Links, Text int }
+
+func (a amount) isBare() bool {
+	return a.Links <= consent.MaxOtherLinks && a.Text <= consent.MaxOtherText
+}
+
+// beside returns what the page shows outside the box of the control with a number, or all that it shows if that is 0.
+func (r *reader) beside(number int) (a amount) {
+	r.evaluate(fmt.Sprintf("__fairshare.beside(%d)", number), &a)
+	return a
 }
 
 // liesInNotice reports whether a control belongs to a notice about cookies. That its code sets a cookie does not show that.
@@ -109,7 +120,16 @@ func (r *reader) judgeDeparture(c *control, n notice, goal string) bool {
 
 // judgeReload takes a click after which the page has been loaded again, with all that it had stored.
 func (r *reader) judgeReload(c *control, n notice) {
-	if c.rank != rankAssent && (!n.isAlone || c.Selects) || !slices.Contains(r.present, c) || r.awaitsAnswer(c, n) {
+	if c.rank != rankAssent && (!n.isAlone || c.Selects) {
+		return
+	}
+	if !slices.Contains(r.present, c) { // A wall's script may hide the notice too, but then it has nothing else to show.
+		if awaits, _ := r.requests.awaits(); awaits || c.rank != rankAssent || !n.isBare || !r.beside(0).isBare() {
+			return
+		}
+		n.isAlone = false // or a page that is only a picture would warn
+	}
+	if r.awaitsAnswer(c, n) {
 		return
 	}
 	if set := r.newCookies(); len(set) > 0 || n.isAlone && c.rank == rankAssent {
