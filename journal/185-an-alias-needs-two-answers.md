@@ -18,3 +18,5 @@
 - `TestPagesAreNotFetchedAgainForEachSource` allows 42 requests in place of 41.
 - `TestAPageIsFetchedOnceAndEachOfItsNamesHasOneRecord` is now `TestOnlyOnePageOfASiteIsFetchedTwiceAndEachOfItsNamesHasOneRecord`.
 - The script `aliases` of `lab/promises` wants the first two names fetched, in place of the first.
+
+An independent check compared these three with their old forms. Each allows exactly the one further request that the rule demands, and is otherwise as strict.
