@@ -119,7 +119,7 @@ That part is about 4,200 events with 1,000 tenants, and 420 with 10,000. It is c
 #### A change of the cluster's secret stopped all webhooks
 **How it showed.** No event was sent again. A tenant could only delete the webhook, and with it the events that waited.
 
-**The cause.** Webhooks' secrets are encrypted with a key from the cluster's, so that [workers cannot read them](../docs/operating.md#changing-the-secret), and nothing took the old key.
+**The cause.** Webhooks' secrets are encrypted with a key from the cluster's, so that [workers cannot read them](../docs/security.md#changing-the-secret), and nothing took the old key.
 
 **The fix.** Coordinators take the old secret as `FAIRSHARE_OLD_TOKEN`. Each new leader then encrypts anew what only that opens, and logs once the store has witnessed it. The old secret opens nothing else, and `up` keeps it from workers.
 Receivers keep their secrets, and get the events that have waited.

@@ -1,5 +1,5 @@
 # Every coordinator reports on the whole cluster, so these rules take the max over
-# them, not the sum. docs/operating.md says what to do about each alert.
+# them, not the sum. docs/troubleshooting.md says what to do about each alert.
 groups:
   - name: fairshare-promises
     rules:

@@ -486,7 +486,7 @@ func metrics(in *installation) {
 		reports(line)
 	}
 	page := string(in.call(200, "GET", "/metrics", "").body)
-	for _, file := range []string{"../../docs/operating.md", "../../deploy/prometheus/alerts.yml"} {
+	for _, file := range []string{"../../docs/sizing.md", "../../docs/monitoring.md", "../../docs/fixity.md", "../../docs/troubleshooting.md", "../../deploy/prometheus/alerts.yml"} {
 		text, err := os.ReadFile(file)
 		noError(in.T, err)
 		for _, name := range regexp.MustCompile(`fairshare_\w+`).FindAllString(string(text), -1) {

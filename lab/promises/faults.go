@@ -345,7 +345,7 @@ func (l lane) inflict(x fault) {
 		allFaults.Lock()
 		defer allFaults.Unlock()
 		if x.name != "kill-everything" {
-			sleep(5) // for nodes to finish starting, and for the store to witness the ledger as docs/operating.md says
+			sleep(5) // for nodes to finish starting, and for the store to witness the ledger as docs/backups.md says
 		}
 	} else {
 		allFaults.RLock()
