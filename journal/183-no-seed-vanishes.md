@@ -18,6 +18,8 @@ Each line that has a URL gives a seed, a note or an error with its number. A tex
 | refuse only if no row ends as URLs do, such as in `.html` | Not built. `http://a.org/page,report.pdf` would stay a silent guess |
 | **refuse if most rows have a separator inside what could be a URL** | One pasted URL with a comma needs a click, a flag or quotes |
 
+The second choice refused plain use, such as a newspaper's URLs ([2010](bugs/2010-urls-with-commas-refused.md)). So the first is built now, and two things keep it from being a silent guess: `/page,report.pdf` is still refused, and a note says that the commas were kept.
+
 ## Wrong guesses
 - I expected strict rows to be enough. But an untidy row also spoils the sample that decides between list and table, so `"URL" ,x` made a table a list. A list now refuses a quoted cell with a separator behind it.
 - Two stray quotes can pair up into valid CSV that swallows rows. So every other line of such a row is checked for URLs, including the lines before the seed.
@@ -33,3 +35,5 @@ A table without a header is accepted if its rows are plainly parted, as in `http
 - Three lists of URLs with separators left `TestFilesAsPeopleSaveThemGiveTheirSeeds`. `TestATextThatReadsBothWaysIsReadAsItsUserSays` has such lists.
 - `TestAFirstLineOfProseCutsNoURL`, `TestRegularFilesAreNotTakenForJoinedOnes` and `TestJoinedFilesGiveTheSeedsOfBothOrAreRefused` name the format `list` once such a list is refused, and want the same seeds as before.
 - Two tests of the notes expect the names of columns and the numbers of lines.
+
+An independent check found the replacements for quotes and notes as strict. It found those for lists wrong, since they asserted a refusal of lists that read as no table. The three lists are back in `TestFilesAsPeopleSaveThemGiveTheirSeeds`, and only lists such as `?tags=mill,river` name their format. The untidy tables of one line may now be read as one URL, with a note.

@@ -10,6 +10,6 @@ Status: mended
 
 **Fix.** A first fix mended spaces after quotes, and still misread 87 of 4,111 untidy tables. Now no quote is mended: a row must be what writing its cells again would give. A text that reads both as a list and as a table needs its format named. See [183](../183-no-seed-vanishes.md).
 
-**Cost.** A space after a closing quote gets 422, and so does a list in which most URLs have a comma, until it is called a list.
+**Cost.** A space after a closing quote gets 422, and so does a list whose lines read as a table too, until it is called a list.
 
 **Test.** `TestEachURLOfAnUntidyTableGivesASeedANoteOrAnError` and `TestATextThatReadsBothWaysIsReadAsItsUserSays` in `internal/crawl/seedfile`.

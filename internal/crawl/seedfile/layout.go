@@ -20,6 +20,7 @@ type layout struct {
 	others    []string // the names of the other columns that have a heading or a value
 	hasTails  bool     // their cells may look like the end of a URL
 	isPlain   bool     // few rows could be one URL
+	kept      rune     // of a list: the separator that most of its URLs have
 }
 
 // A sample is the start of a text, read as a table with one separator.
@@ -47,13 +48,14 @@ func sampleOf(start string, separator rune) sample {
 	return s
 }
 
-// layoutOf takes the separator that plainly parts the most rows, if any does. Failing that, a text reads both ways
-// if a separator lies inside what could be a URL in most of its rows. Only the format can then decide.
+// layoutOf takes the separator that plainly parts the most rows, if any does. Failing that, a text is a list unless it
+// reads as a table too. Only the format can then decide.
 func layoutOf(start string, format Format) (layout, error) {
 	if format == List {
 		return layout{}, nil
 	}
 	var best, doubtful sample
+	var list layout
 	most, mostInDoubt := 0, 0
 	for _, separator := range separators {
 		if !strings.ContainsRune(start, separator) {
@@ -62,12 +64,14 @@ func layoutOf(start string, format Format) (layout, error) {
 		s := sampleOf(start, separator)
 		if parted := s.count(s.isPlainlyParted); parted > most && 3*parted >= len(s.rows) && 2*s.count(hasColumns) > len(s.rows) {
 			best, most = s, parted
-		} else if n := s.count(readsBothWays); n > mostInDoubt && (2*n > len(s.rows) || format == Table) {
+		} else if n := s.count(readsBothWays); n > mostInDoubt && (format == Table || s.readsAsTable()) {
 			doubtful, mostInDoubt = s, n
+		} else if 2*n > len(s.rows) {
+			list.kept = separator
 		}
 	}
 	if most == 0 && mostInDoubt == 0 {
-		return layout{}, nil
+		return list, nil
 	} else if most == 0 {
 		best = doubtful
 	}
@@ -75,6 +79,26 @@ func layoutOf(start string, format Format) (layout, error) {
 		return layout{}, fmt.Errorf("a %q may part columns here, or belong to the URLs; name the format, which is list if it belongs to them and table if not (--seeds-format, or ?format=)", best.separator)
 	}
 	return best.layout()
+}
+
+// readsAsTable reports whether most rows could be a seed and its cells, and do not end as only a URL does.
+// One line alone is a URL that someone has pasted, unless it ends in a label.
+func (s sample) readsAsTable() bool {
+	if len(s.rows) == 1 && len(s.header) == 0 {
+		cells := s.rows[0]
+		return readsBothWays(cells) && !strings.ContainsAny(cells[0], "?#") && label.MatchString(trim(cells[len(cells)-1]))
+	}
+	return 2*s.count(func(cells []string) bool { return readsBothWays(cells) && !endsAsURL(cells) }) > len(s.rows)
+}
+
+var label = regexp.MustCompile(`^(\pL+|\d{4}-\d\d-\d\d)$`)
+
+// endsAsURL is true of /0,1518,123,00.html and /title,nId,712, and false of /page,report.pdf, whose second cell may name a file.
+func endsAsURL(cells []string) bool {
+	cells = slices.Clone(cells)
+	last := &cells[len(cells)-1]
+	*last, _, _ = strings.Cut(*last, "#")
+	return hasPlainTail(cells) && (len(cells) > 2 || !documentName.MatchString(trim(*last))) || ids.MatchString(trim(strings.Join(cells[1:], ",")))
 }
 
 // readsBothWays reports whether a row is a seed and further cells, and also a longer seed.

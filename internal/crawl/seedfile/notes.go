@@ -35,6 +35,9 @@ func (r *Reader) Notes() (notes []string) {
 	if others := r.layout.others; len(others) > 0 {
 		notes = append(notes, fmt.Sprintf("took the seeds from column %d, and passed over the other columns: %s", r.layout.column+1, someOf(others, len(others))))
 	}
+	if r.layout.kept != 0 {
+		notes = append(notes, fmt.Sprintf("took each %q for part of its URL; name the format table if it parts columns", r.layout.kept))
+	}
 	for _, heading := range r.headings {
 		notes = append(notes, fmt.Sprintf("passed over the heading %.60q", heading))
 	}

@@ -32,30 +32,33 @@ const both = "http://a.org/ http://b.org/news"
 
 var readable = map[string]string{
 	Line("http://a.org/x/,Y"): "http://a.org/x/,Y",
-	"\ufeff# autumn\r\n http://a.org/ \r\n\r\nHTTP://B.ORG/news\u00a0":                       both,
-	"```csv\nurl,note\nhttp://a.org/,x\nhttp://b.org/news,y\n```\n":                          both,
-	"http://a.org/\rhttp://b.org/news":                                                       both,
-	"http://a.org/,Parish council,Weekly\nhttp://b.org/news,Town hall,Daily\n":               both,
-	"http://a.org/,weekly\nhttp://b.org/news,daily\n":                                        both,
-	"http://a.org/,1\nhttp://b.org/news,2\n":                                                 both,
-	"http://a.org/,,,\nhttp://b.org/news,,,\n,,,\n":                                          both,
-	"http://a.org/;Town, east;3\nhttp://b.org/news;Town, west;4\n":                           both,
-	"http://a.org/\tCaf\xe9\nhttp://b.org/news\n":                                            both,
-	"URL\nhttp://a.org/\n\ufeffURL\nhttp://b.org/news":                                       both,
-	"Our seeds, as of 3.1.2027\n\nId,Seed URL\n1,\"http://a.org/\"\n2,\n3,http://b.org/news": both,
-	"sep=;\nName;Address\na.org;http://a.org/\nThe \"B\";http://b.org/news":                  both,
-	"Copy,URL\nhttp://x.org/1,http://a.org/\nhttp://x.org/2,http://b.org/news":               both,
-	"URL,Note\nhttp://a.org/,\"two\nlines\"\nhttp://b.org/news,":                             both,
-	"http://a.org/  # maps, and http://c.org/\nhttp://b.org/news # daily, or so":             both,
-	"http://a.org/ The parish\nhttp://b.org/news - the town":                                 both,
-	"- [The parish](http://a.org/)\n2. Town: <http://b.org/news>":                            both,
-	"“http://a.org/”\n'http://b.org/news'":                                                   both,
-	"http://a.org,Parish\nhttp://b.org/news":                                                 both,
-	"1,a.org\n2,bücher.de":                                                                   "a.org/ xn--bcher-kva.de/",
-	"Domain\na.org.\nlocalhost:8080/x\n10.0.0.1":                                             "a.org./ localhost:8080/x 10.0.0.1/",
-	"http://a.org/annual report (1).pdf\nhttp://a.org/#/route":                               "http://a.org/annual%20report%20(1).pdf http://a.org/#/route",
-	`"http://a.org/x" # the "Mill", daily`:                                                   "http://a.org/x",
-	"\"http://a.org/Smith,John\"":                                                            "http://a.org/Smith,John",
+	"\ufeff# autumn\r\n http://a.org/ \r\n\r\nHTTP://B.ORG/news\u00a0":                              both,
+	"```csv\nurl,note\nhttp://a.org/,x\nhttp://b.org/news,y\n```\n":                                 both,
+	"http://a.org/\rhttp://b.org/news":                                                              both,
+	"http://a.org/,Parish council,Weekly\nhttp://b.org/news,Town hall,Daily\n":                      both,
+	"http://a.org/,weekly\nhttp://b.org/news,daily\n":                                               both,
+	"http://a.org/,1\nhttp://b.org/news,2\n":                                                        both,
+	"http://a.org/,,,\nhttp://b.org/news,,,\n,,,\n":                                                 both,
+	"http://a.org/;Town, east;3\nhttp://b.org/news;Town, west;4\n":                                  both,
+	"http://a.org/\tCaf\xe9\nhttp://b.org/news\n":                                                   both,
+	"URL\nhttp://a.org/\n\ufeffURL\nhttp://b.org/news":                                              both,
+	"Our seeds, as of 3.1.2027\n\nId,Seed URL\n1,\"http://a.org/\"\n2,\n3,http://b.org/news":        both,
+	"sep=;\nName;Address\na.org;http://a.org/\nThe \"B\";http://b.org/news":                         both,
+	"Copy,URL\nhttp://x.org/1,http://a.org/\nhttp://x.org/2,http://b.org/news":                      both,
+	"URL,Note\nhttp://a.org/,\"two\nlines\"\nhttp://b.org/news,":                                    both,
+	"http://a.org/  # maps, and http://c.org/\nhttp://b.org/news # daily, or so":                    both,
+	"http://a.org/ The parish\nhttp://b.org/news - the town":                                        both,
+	"- [The parish](http://a.org/)\n2. Town: <http://b.org/news>":                                   both,
+	"“http://a.org/”\n'http://b.org/news'":                                                          both,
+	"http://a.org,Parish\nhttp://b.org/news":                                                        both,
+	"1,a.org\n2,bücher.de":                                                                          "a.org/ xn--bcher-kva.de/",
+	"Domain\na.org.\nlocalhost:8080/x\n10.0.0.1":                                                    "a.org./ localhost:8080/x 10.0.0.1/",
+	"http://a.org/annual report (1).pdf\nhttp://a.org/#/route":                                      "http://a.org/annual%20report%20(1).pdf http://a.org/#/route",
+	`"http://a.org/x" # the "Mill", daily`:                                                          "http://a.org/x",
+	"http://a.org/0,1518,74,00.html\nhttp://a.org/0,1518,75,00.html":                                "http://a.org/0,1518,74,00.html http://a.org/0,1518,75,00.html",
+	"http://a.org/?tags=mill,river # a note\nhttp://a.org/Paris,_Texas\nhttp://a.org/?at=51.5,-0.1": "http://a.org/?tags=mill,river http://a.org/Paris,_Texas http://a.org/?at=51.5,-0.1",
+	"http://a.org/x.jsp;jsessionid=1":                                                               "http://a.org/x.jsp;jsessionid=1",
+	"\"http://a.org/Smith,John\"":                                                                   "http://a.org/Smith,John",
 }
 
 func TestFilesAsPeopleSaveThemGiveTheirSeeds(t *testing.T) {
@@ -264,8 +267,12 @@ func TestJoinedFilesGiveTheSeedsOfBothOrAreRefused(t *testing.T) {
 func TestAFirstLineOfProseCutsNoURL(t *testing.T) {
 	for _, url := range []string{"http://a.org/%d/Paris,_Texas", "http://a.org/0,%d,00.html", "http://a.org/%d?tags=mill,river"} {
 		list := lines(5, func(i int) string { return fmt.Sprintf(url, i) })
+		readList := func(text string) (seeds, notes []string, err error) { return read(strings.NewReader(text)) }
+		if strings.HasSuffix(url, "river") { // Each row reads as a seed and a word.
+			readList = readAsListOnceRefused
+		}
 		for _, comment := range []string{"#Seeds, one URL per line", "#Seeds,one URL per line", "#Sites, links, notes", "#, so it begins, is a note on a site"} {
-			if seeds, _, err := readAsListOnceRefused(comment + "\n" + list); !slices.Equal(seeds, strings.Fields(list)) {
+			if seeds, _, err := readList(comment + "\n" + list); !slices.Equal(seeds, strings.Fields(list)) {
 				t.Errorf("%q gives %q, %v", comment, seeds, err)
 			}
 		}
@@ -337,7 +344,7 @@ func TestRegularFilesAreNotTakenForJoinedOnes(t *testing.T) {
 	}
 	for _, url := range []string{"http://a.org/news-title,nId,71%d", "http://a.org/film,vId,712345%d"} {
 		list := lines(5, func(i int) string { return fmt.Sprintf(url, i) })
-		if seeds, _, err := readAsListOnceRefused(list); !slices.Equal(seeds, strings.Fields(list)) {
+		if seeds, _, err := read(strings.NewReader(list)); !slices.Equal(seeds, strings.Fields(list)) {
 			t.Errorf("%s gives %q, %v", url, seeds, err)
 		}
 	}

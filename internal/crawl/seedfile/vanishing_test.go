@@ -20,16 +20,31 @@ func readAsListOnceRefused(text string) (seeds, notes []string, err error) {
 
 func TestATextThatReadsBothWaysIsReadAsItsUserSays(t *testing.T) {
 	for text, asTable := range map[string]string{
-		"http://a.org/?p=1|x|x\nhttp://b.org/?p=1|x|x":                   "http://a.org/?p=1 http://b.org/?p=1",
-		"http://a.org/0,1518,74,00.html\nhttp://a.org/1,1518,75,00.html": "http://a.org/0 http://a.org/1",
-		"http://a.org/page,report.pdf\nhttp://a.org/news,7":              "http://a.org/page http://a.org/news",
-		"http://a.org/x.jsp;jsessionid=1":                                "http://a.org/x.jsp",
+		"http://a.org/?p=1|x|x\nhttp://b.org/?p=1|x|x":      "http://a.org/?p=1 http://b.org/?p=1",
+		"http://a.org/page,report.pdf\nhttp://a.org/news,7": "http://a.org/page http://a.org/news",
+		"http://a.org/news,weekly":                          "http://a.org/news",
 	} {
 		if seeds, _, err := readAsListOnceRefused(text); strings.ReplaceAll(strings.Join(seeds, "\n"), "%7C", "|") != text {
 			t.Errorf("as a list, %q gives %q, %v", text, seeds, err)
 		}
 		if seeds, _, err := read(Table.Mark(strings.NewReader(text))); strings.Join(seeds, " ") != asTable {
 			t.Errorf("as a table, %q gives %q, %v", text, seeds, err)
+		}
+	}
+}
+
+func TestURLsWithSeparatorsOfTheirOwnNeedNoFormat(t *testing.T) {
+	var texts []string
+	for _, url := range []string{
+		"http://a.org/a/0,1518,%d,00.html", "http://a.org/story/0,,%d,00.html#/top", "http://a.org/7,75398,%d,the-title.html?from=feed", "http://a.org/title,%d.html",
+		"http://a.org/news-title,nId,%d", "http://a.org/%d/Paris,_Texas", "http://a.org/x.jsp;jsessionid=%d", "http://a.org/w_300,h_%d/a.jpg",
+	} {
+		texts = append(texts, fmt.Sprintf(url, 1), lines(50, func(i int) string { return fmt.Sprintf(url, i) }))
+	}
+	for _, text := range append(texts, "http://a.org/?ids=1,2,3", "http://a.org/?tags=mill,river", "a.org/title,79cfc278", "http://a.org/maps/@51.5,-0.1,12z", "http://a.org/css?family=A|B") {
+		seeds, notes, err := read(strings.NewReader(text))
+		if got := strings.ReplaceAll(strings.Join(seeds, "\n"), "%7C", "|"); got != trim(text) || !strings.Contains(fmt.Sprint(notes), "part of its URL") {
+			t.Errorf("%.60q gives %.60q, with the notes %q, %v", text, got, notes, err)
 		}
 	}
 }
@@ -72,6 +87,9 @@ func TestEachURLOfAnUntidyTableGivesASeedANoteOrAnError(t *testing.T) {
 		seeds, notes, err := read(strings.NewReader(text))
 		if _, named := errors.AsType[*LineError](err); named {
 			continue
+		}
+		if strings.Count(text, "\n") == 1 && strings.Contains(fmt.Sprint(notes), "part of its URL") { // One line alone is also a URL that was pasted.
+			want = strings.Fields(text)
 		}
 		want = slices.DeleteFunc(want, func(url string) bool {
 			line := 1 + strings.Count(text[:strings.Index(text, url)], "\n")
