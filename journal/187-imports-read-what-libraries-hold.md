@@ -22,6 +22,6 @@ A file that needs the wide window is read again from its last cursor, as after a
 - The first version counted a byte in each step that it passed, so a compressed tar had a third of the stated bound.
 - A test that cuts each packing at random places found an old fault ([1850](bugs/1850-cut-wacz-passes-for-whole.md)).
 
-**What is left.** A break ends a stream, unless that is gzipped by record and lies in the file as it is. A ZIP inside a compressed tar has its directory at its end, so the tar is unpacked about three more times for each such ZIP. With some dozens of WACZs in one `.tar.gz` that reaches the bound, and the import says so. A plain tar has no such cost.
+**What is left.** A break ends a stream, unless that is gzipped by record and lies in the file as it is. A compressed tar with ZIPs in it is unpacked twice ([2011](bugs/2011-many-waczs-called-broken.md)). It is unpacked once more for each WACZ of WACZs in it, so about a hundred of those reach the bound.
 
 **Tests that were replaced.** `TestABrokenFileKeepsWhatIsSoundAndSaysWhereItBroke` nests ZIPs eleven deep in place of three, since three are now read. `leaveImports` in `lab/e2e` wants a repeated list to take the ARC file again if an earlier release imported it.

@@ -303,3 +303,53 @@ func TestEachUnpackedByteCountsOnceAgainstTheBound(t *testing.T) {
 		}
 	}
 }
+
+func TestManyWACZsInOneCompressedFileAreUnpackedOnlyAFewTimes(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{})
+	var waczs []member
+	for i := range 60 {
+		body := make([]byte, 20_000+i/59*3*maxDirectoryBytes)
+		random.Read(body)
+		waczs = append(waczs, member{fmt.Sprint(i, ".wacz"), zipped(zip.Store, gzipped(record("resource", fmt.Sprint("http://a.test/", i), "", string(body))))})
+	}
+	slices.Reverse(waczs)
+	for name, file := range map[string][]byte{
+		"tar in gzip": gzipped(tarOf(waczs...)), "ZIP": zipOf(zip.Deflate, waczs...), "ZIP in gzip": gzipped(zipOf(zip.Deflate, waczs...)),
+		"WACZ of WACZs in a tar in gzip": gzipped(tarOf(member{"all.wacz", zipOf(zip.Store, waczs...)})),
+	} {
+		var problems []string
+		found, work := 0, 0
+		r := reader{
+			file: io.NewSectionReader(bytes.NewReader(file), 0, int64(len(file))), copies: io.Discard,
+			pace:   func(bytes int) error { work += bytes; return nil },
+			found:  func(stretch, *index.Entry, cursor) error { found++; return nil },
+			broken: func(problem string) error { problems = append(problems, problem); return nil },
+		}
+		if must(0, r.read()); found != len(waczs) || problems != nil || work > 10*len(file) {
+			t.Errorf("%s: %d records for %d times its size, with %q", name, found, work/len(file), problems)
+		}
+	}
+}
+
+func TestAMemberWithoutRecordsIsNotBroken(t *testing.T) {
+	members := []member{{"a.warc.gz", gzipped([]byte{})}, {"b.warc", record("resource", "http://a.test/", "", "hello")}}
+	for i, file := range [][]byte{tarOf(members...), gzipped(tarOf(members...)), zipOf(zip.Store, members...)} {
+		if entries, _, problems := readFile(t, file, cursor{}); len(entries) != 1 || problems != nil {
+			t.Errorf("%d: %d captures, with %q", i, len(entries), problems)
+		}
+	}
+}
+
+func TestAZIPInBzip2IsReadAndAnotherMethodIsExplained(t *testing.T) {
+	content := record("resource", "http://a.test/", "", "hello")
+	var file bytes.Buffer
+	w, packed := zip.NewWriter(&file), by(t, "bzip2", content)
+	for _, method := range []uint16{bzip2Method, 14} {
+		header := &zip.FileHeader{Name: fmt.Sprint(method, ".warc"), Method: method, CompressedSize64: uint64(len(packed)), UncompressedSize64: uint64(len(content))}
+		must(w.CreateRaw(header)).Write(packed)
+	}
+	w.Close()
+	if entries, _, problems := readFile(t, file.Bytes(), cursor{}); len(entries) != 1 || len(problems) != 1 || !strings.Contains(problems[0], "unzip it") {
+		t.Errorf("%d captures, with %q", len(entries), problems)
+	}
+}

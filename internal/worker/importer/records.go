@@ -84,7 +84,7 @@ func (r *reader) read() error {
 
 // readFile divides the file into parts, each of which can be read without those before it.
 func (r *reader) readFile(windowBytes int) error {
-	whole := stream{size: r.file.Size(), windowBytes: windowBytes}
+	whole := stream{windowBytes: windowBytes}
 	r.within = ""
 	switch packingAt(r.file) {
 	case inZip:
@@ -134,7 +134,7 @@ func (r *reader) readTar(whole stream) error {
 			return unlessEOF(err)
 		}
 		offset, _ := file.Seek(0, io.SeekCurrent) // It fails only for a place that is not valid.
-		member, stored := whole.member(header.Name, nil, header.Size), io.NewSectionReader(r.file, offset, min(header.Size, r.file.Size()-offset))
+		member, stored := whole.member(header.Name, nil), io.NewSectionReader(r.file, offset, min(header.Size, r.file.Size()-offset))
 		if packingAt(stored) != inZip {
 			err = r.nextPart(member.name, func() error { return r.readStored(member, stored) })
 		} else if parts, unlisted := r.listParts(chargedReader{stored, r.spend}, stored.Size(), stored); unlisted != nil {

@@ -29,20 +29,19 @@ var (
 type stream struct {
 	name        string                    // of the member, if any
 	open        func() (io.Reader, error) // from its start
-	size        int64                     // zero if only reading it tells
 	layers      int                       // around it
 	windowBytes int                       // that it may ask for
 	isOptional  bool                      // nothing says that it holds records, so it is no problem if it does not
 }
 
 // within returns what lies one layer further in.
-func (s stream) within(open func() (io.Reader, error), size int64) stream {
-	s.open, s.size, s.layers = open, size, s.layers+1
+func (s stream) within(open func() (io.Reader, error)) stream {
+	s.open, s.layers = open, s.layers+1
 	return s
 }
 
-func (s stream) member(name string, open func() (io.Reader, error), size int64) stream {
-	if s = s.within(open, size); s.name != "" {
+func (s stream) member(name string, open func() (io.Reader, error)) stream {
+	if s = s.within(open); s.name != "" {
 		s.name += "/"
 	}
 	s.name, s.isOptional = s.name+name[:min(len(name), 256)], !isNamedLikeAnArchive(name)
@@ -79,8 +78,10 @@ func (c *copier) copy(s stream, content io.Reader) error {
 	case how == plainARC:
 		return c.copyARC(text)
 	case how == unknown:
-		if _, err := io.CopyN(io.Discard, text, sniffBytes); unlessEOF(err) != nil {
+		if n, err := io.CopyN(io.Discard, text, sniffBytes); unlessEOF(err) != nil {
 			return unlessOptional(s, err)
+		} else if n == 0 && s.name != "" { // A crawler has left a member without records.
+			return nil
 		}
 		return unlessOptional(s, errNoArchive)
 	case s.layers >= maxLayers:
@@ -88,13 +89,13 @@ func (c *copier) copy(s stream, content io.Reader) error {
 	case how == inTar:
 		return c.copyTar(s, text)
 	case how == inZip:
-		return c.copyZip(s)
+		return c.copyZip(s, text)
 	}
 	unpack := func(packed io.Reader) (io.Reader, error) {
 		unpacked, err := decompress(bufio.NewReader(packed), how, s.windowBytes)
 		return &counter{Reader: unpacked, count: c.spend}, err
 	}
-	inner := s.within(then(s.open, unpack), 0)
+	inner := s.within(then(s.open, unpack))
 	if how == inZstd || how == inXz { // Only one layer gets a wide window.
 		inner.windowBytes = usualWindowBytes
 	}
@@ -124,7 +125,7 @@ func then(open func() (io.Reader, error), next func(io.Reader) (io.Reader, error
 }
 
 func (c *copier) copyTar(s stream, content io.Reader) error {
-	source := &counter{Reader: content}
+	source, again := &counter{Reader: content}, &unpacker{open: s.open} // All the members that are read twice share that second pass.
 	for members := tar.NewReader(endless{source}); ; {
 		c.within = s.name
 		header, err := nextMember(members)
@@ -137,10 +138,7 @@ func (c *copier) copyTar(s stream, content io.Reader) error {
 			return err
 		}
 		offset := source.n
-		member := s.member(header.Name, then(s.open, func(again io.Reader) (io.Reader, error) {
-			_, err := io.CopyN(io.Discard, again, offset)
-			return io.LimitReader(again, header.Size), err
-		}), header.Size)
+		member := s.member(header.Name, func() (io.Reader, error) { return io.NewSectionReader(again, offset, header.Size), nil })
 		counted := offset
 		spendHoles := func(bytes int) error { // A sparse member has more bytes than the tar.
 			holes := int64(bytes) - (source.n - counted)
@@ -176,19 +174,14 @@ func nextMember(members *tar.Reader) (*tar.Header, error) {
 	}
 }
 
-// copyZip unpacks the layers around a ZIP a few more times, since its directory lies at its end.
-func (c *copier) copyZip(s stream) error {
-	if s.size == 0 {
-		content, err := s.open()
-		if err == nil {
-			s.size, err = io.Copy(io.Discard, content)
-		}
-		if err != nil {
-			return unlessOptional(s, err)
-		}
-	}
-	parts, err := c.listParts(&unpacker{open: s.open}, s.size, nil)
+// copyZip reads a ZIP twice: to its end for the directory, and again for its members.
+func (c *copier) copyZip(s stream, content io.Reader) error {
+	zipped, err := skim(content, s.open)
 	if err != nil {
+		return unlessOptional(s, err)
+	}
+	parts, err := c.listParts(zipped, zipped.size, nil)
+	if zipped.forget(); err != nil {
 		return unlessOptional(s, err)
 	}
 	for _, p := range parts {

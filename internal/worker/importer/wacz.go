@@ -5,6 +5,7 @@ package importer
 import (
 	"archive/zip"
 	"cmp"
+	"compress/bzip2"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -16,7 +17,13 @@ import (
 // The directory of each ZIP is read into memory, and the parts of all of them stay there.
 const maxDirectoryBytes, maxPartsBytes = 2 << 20, 16 << 20
 
-var errCrowded = errors.New("it holds too many files")
+// bzip2Method is the number of that compression in a ZIP.
+const bzip2Method = 12
+
+var (
+	errCrowded = errors.New("it holds too many files")
+	errMethod  = errors.New("imports read only ZIPs that use Deflate, bzip2 or no compression; this one may be sound, so unzip it and import its files")
+)
 
 // A part is a WARC in a ZIP, or a member that should have held some and cannot be read.
 type part struct {
@@ -63,12 +70,25 @@ func (r *reader) partsWithin(wacz part) []part {
 	if err = cmp.Or(r.spend(0), err); err == nil && stored != nil {
 		parts, deeper, err = membersOf(chargedReader{stored, r.spend}, stored.Size(), wacz.name+"/", stored)
 	} else if err == nil {
-		parts, deeper, err = membersOf(&unpacker{open: wacz.streamIn(stream{}, r.spend).open}, int64(wacz.UncompressedSize64), wacz.name+"/", nil)
+		parts, deeper, err = membersOfStream(wacz.streamIn(stream{}, r.spend))
 	}
 	if wacz.err = err; err != nil {
 		return []part{wacz}
 	}
 	return append(parts, deeper...) // Those are read as streams.
+}
+
+func membersOfStream(s stream) (warcs, zips []part, _ error) {
+	content, err := s.open()
+	if err != nil {
+		return nil, nil, err
+	}
+	zipped, err := skim(content, s.open)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer zipped.forget()
+	return membersOf(zipped, zipped.size, s.name+"/", nil)
 }
 
 // membersOf returns the members of a ZIP that may hold records, and the ZIPs within it. A WACZ says by their names which those are.
@@ -79,7 +99,8 @@ func membersOf(content io.ReaderAt, size int64, prefix string, in *io.SectionRea
 	if archive == nil {
 		return nil, nil, err
 	}
-	bounded.left = 2*size + maxDirectoryBytes // Its files may overlap.
+	archive.RegisterDecompressor(bzip2Method, func(packed io.Reader) io.ReadCloser { return io.NopCloser(bzip2.NewReader(packed)) })
+	bounded.left = maxLayers*size + maxDirectoryBytes // Its files may overlap, and each ZIP within it takes another pass.
 	isWACZ := slices.ContainsFunc(archive.File, func(f *zip.File) bool { return f.Name == "datapackage.json" })
 	for _, f := range archive.File {
 		name := strings.TrimSuffix(strings.TrimSuffix(strings.ToLower(f.Name), ".open"), ".gz")
@@ -141,8 +162,11 @@ func (p part) streamIn(container stream, spend func(bytes int) error) stream {
 			return nil, p.err
 		}
 		content, err := p.Open() // It has nothing to close.
+		if err == zip.ErrAlgorithm {
+			err = errMethod
+		}
 		return &counter{Reader: content, count: spend}, err
-	}, int64(p.UncompressedSize64))
+	})
 	s.isOptional = p.isOptional
 	return s
 }
@@ -168,30 +192,6 @@ func (r *reader) readPart(s stream, p part) error {
 		return r.readStored(s, stored)
 	}
 	return r.copyStream(s, false)
-}
-
-// An unpacker reads a stream at any offset. It begins again to go back.
-type unpacker struct {
-	open    func() (io.Reader, error)
-	content *counter
-}
-
-func (u *unpacker) ReadAt(p []byte, offset int64) (int, error) {
-	if u.content == nil || offset < u.content.n {
-		content, err := u.open()
-		if err != nil {
-			return 0, err
-		}
-		u.content = &counter{Reader: content}
-	}
-	if _, err := io.CopyN(io.Discard, u.content, offset-u.content.n); err != nil {
-		return 0, err
-	}
-	n, err := io.ReadFull(u.content, p)
-	if err == io.ErrUnexpectedEOF {
-		err = io.EOF
-	}
-	return n, err
 }
 
 type boundedReader struct {
