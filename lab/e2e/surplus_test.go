@@ -81,11 +81,10 @@ func TestARenewedCookieReachesTheNextVisitAlthoughTheSiteIsSlowToHangUp(t *testi
 	s.up("--workers", "1").submit(seed, hasty, `"cookies": "all"`).finishes("a.test", "/ "+numbered("/%d", 40), 0)
 }
 
+// crawlWithSurplusAnswer returns an ended crawl that has saved /news with another page's content.
 // After its first page, each connection is one answer behind. The site holds back the answer to /slow until the crawl has saved the page before it.
-func TestASurplusAnswerAfterAStallWarnsAndARetryGetsThePages(t *testing.T) {
-	long(t)
-	t.Parallel()
-	s := shell{t, program(t), newInternet(t), t.TempDir()}
+func crawlWithSurplusAnswer(s shell, submit func(seed string) job) (j job, seed string) {
+	t := s.T
 	hasStood := make(chan struct{})
 	behind := func(w http.ResponseWriter, r *http.Request) {
 		conn, stream, err := http.NewResponseController(w).Hijack()
@@ -108,14 +107,37 @@ func TestASurplusAnswerAfterAStallWarnsAndARetryGetsThePages(t *testing.T) {
 		}
 	}
 	closing := []string{"Connection", "close"}
-	seed := s.web.site("a.test", routes{"/robots.txt": respond(404, "", closing...), "/": respond(200, "<a href=/first></a><a href=/news></a><a href=/slow></a>", closing...), "*": behind})
-	j := s.up("--workers", "1").submit(seed, hasty)
+	seed = s.web.site("a.test", routes{"/robots.txt": respond(404, "", closing...), "/": respond(200, "<a href=/first></a><a href=/news></a><a href=/slow></a>", closing...), "*": behind})
+	j = submit(seed)
 	eventually(t, "/news has stood", func() bool { return j.get("").number("progress.saved") >= 3 })
 	close(hasStood)
 	j.finishes("a.test", "/ /first /news /slow", 0)
 	j.get("").has(t, "warnings.0.code", "surplus_answer", "warnings.0.count", 1, "keep_alive", true)
+	return j, seed
+}
+
+func TestASurplusAnswerAfterAStallWarnsAndARetryGetsThePages(t *testing.T) {
+	long(t)
+	t.Parallel()
+	s := shell{t, program(t), newInternet(t), t.TempDir()}
+	j, _ := crawlWithSurplusAnswer(s, func(seed string) job { return s.up("--workers", "1").submit(seed, hasty) })
 	pages := j.retry(`{"keep_alive": false}`).finishes("a.test", "/news", 0)
 	if got := pages["http://a.test/news"].block; !strings.HasSuffix(got, "This is /news") {
 		t.Errorf("the retry has saved %q", got)
 	}
+}
+
+func TestAWatchAsksAgainForAPageThatMayHaveAnothersContent(t *testing.T) {
+	long(t)
+	t.Parallel()
+	const watch = `"collection": "news", "only_new": {}`
+	s := shell{t, program(t), newInternet(t), t.TempDir()}
+	u := s.up("--workers", "1")
+	u.call(201, "POST", "/v1/collections", `{"name": "news"}`)
+	_, seed := crawlWithSurplusAnswer(s, func(seed string) job { return u.submit(seed, hasty, watch) })
+	pages := u.submit(seed, hasty, watch, `"keep_alive": false`).finishes("a.test", "/ /news", 0)
+	if got := pages["http://a.test/news"].block; !strings.HasSuffix(got, "This is /news") {
+		t.Errorf("the next run has saved %q", got)
+	}
+	u.submit(seed, hasty, watch).finishes("a.test", "/", 0)
 }

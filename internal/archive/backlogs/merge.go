@@ -62,6 +62,7 @@ type outcome struct {
 	failed        bool
 	missing, html bool // missing is an error such as 404, which gets only one more try
 	diverted      bool // it is a redirect that may change
+	doubted       bool // the crawl has saved a response that may be another URL's
 }
 
 // A merger applies one crawl's remains.
@@ -195,6 +196,7 @@ func (m *merger) readOutcomes() (unlisted int64) {
 		}
 		o := &outcome{way: crawl.Entry{Path: strings.Clone(e.Hops)}, failed: failed, missing: e.IsError() && !e.NeedsRetry(), html: e.IsHTML(), diverted: e.Worth() == index.Diverted}
 		if m.outcomes[key] = o; failed {
+			o.doubted = e.Failure == string(crawl.FailInDoubt)
 			o.way = e.Way().InCharset(strings.Clone(e.Charset))
 			if o.way.Via = strings.Clone(e.Via); m.Retry != nil {
 				o.way.Depth += m.Retry.DepthOf(o.way.Seed)
@@ -239,6 +241,8 @@ func (m *merger) failure(o *outcome) *Entry {
 	e := m.entry(o.way)
 	if e == nil {
 		return nil
+	} else if o.doubted {
+		e.DoubtedIn = max(e.DoubtedIn, m.Crawl)
 	}
 	switch {
 	case o.missing && e.Failures > 0:
@@ -296,7 +300,7 @@ func (m *merger) entry(way crawl.Entry) *Entry {
 	if len(crawls) > maxLacking {
 		crawls = slices.Delete(crawls, 1, 1+len(crawls)-maxLacking)
 	}
-	e.Failures, e.Rest, e.Crawls, e.Waiting, e.SavedAt = old.Failures, old.Rest, crawls, old.Waiting, 0
+	e.Failures, e.Rest, e.Crawls, e.Waiting, e.SavedAt, e.DoubtedIn = old.Failures, old.Rest, crawls, old.Waiting, 0, old.DoubtedIn
 	return m.waitingFor(e)
 }
 

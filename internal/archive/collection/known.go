@@ -39,6 +39,7 @@ type Known struct {
 	reach  *wire.Reach
 	made   time.Time
 	id     uint64 // in the cache
+	after  string // Has trusts only the crawls that were made after this one
 }
 
 // NewKnown has read nothing yet. A collection that has been deleted is empty to it.
@@ -54,7 +55,7 @@ func NewKnown(x *archive.Index, source Source, archives func(crawl string) archi
 	}
 	// Ages count from the time in the crawl's id, so that its workers and renderers agree on them.
 	made, _ := strconv.ParseInt(id[:min(len(id), 9)], 32, 64)
-	return &Known{NewReader(x, orEmpty, archives, knownLife), spec, archive.ReachOf(spec), time.UnixMilli(made), rand.Uint64()}
+	return &Known{NewReader(x, orEmpty, archives, knownLife), spec, archive.ReachOf(spec), time.UnixMilli(made), rand.Uint64(), ""}
 }
 
 // Serves is false once the crawl has been moved to another collection.
@@ -65,6 +66,12 @@ func (k *Known) Serves(spec *crawl.Spec) bool {
 // At returns a Known for which ages count from an earlier time, as they do for what an earlier crawl has left undone.
 func (k Known) At(made time.Time) *Known {
 	k.made = made
+	return &k
+}
+
+// After returns a Known whose Has passes over one crawl and all earlier ones. With "" it passes over none.
+func (k Known) After(crawl string) *Known {
+	k.after = crawl
 	return &k
 }
 
@@ -94,6 +101,7 @@ type knownKey struct {
 	known uint64
 	since int64
 	name  string
+	after string
 	embed bool
 }
 
@@ -108,7 +116,7 @@ type answer struct {
 // Of a URL that has ever been a feed or a sitemap it returns such a capture, whatever the site has answered since.
 func (k *Known) Has(ctx context.Context, from crawl.Entry, name string, embed bool, needs archive.Needs) (_ Capture, err error) {
 	since := k.spec.OnlyNew.Since(k.made, embed)
-	cache, cached := k.reader.index.Cache(), knownKey{k.id, since.UnixMilli(), name, embed}
+	cache, cached := k.reader.index.Cache(), knownKey{k.id, since.UnixMilli(), name, k.after, embed}
 	found, _ := cache.Get(cached).(answer)
 	if now := time.Now(); now.Sub(found.at) > knownLife {
 		if found.Capture, err = k.find(ctx, name, since, embed, needs); err != nil {
@@ -128,7 +136,7 @@ func (k *Known) find(ctx context.Context, name string, since time.Time, embed bo
 		if c.Worth() == index.Doubtful {
 			doubts++
 		}
-		if !c.isGood(doubts) || c.IsImported() || c.Time.Before(since) || c.IsEmbed() != embed || c.Secret != k.spec.IsSignedIn() || embed && c.Deleted && !needs.Names(c.Crawl) {
+		if !c.isGood(doubts) || c.Crawl <= k.after || c.IsImported() || c.Time.Before(since) || c.IsEmbed() != embed || c.Secret != k.spec.IsSignedIn() || embed && c.Deleted && !needs.Names(c.Crawl) {
 			return false, nil
 		}
 		return k.isSound(ctx, c)

@@ -124,7 +124,7 @@ func (s *sifter) pick(round *partition.BacklogRound) (pick backlogs.Pick) {
 // areSiblings reports whether two entries have the same way, so that they can be looked up together.
 func areSiblings(a, b *backlogs.Entry) bool {
 	return a.Via == b.Via && a.Path == b.Path && a.Depth == b.Depth && a.Seeds == b.Seeds && a.Seed == b.Seed && a.SeedKey == b.SeedKey &&
-		a.Charset == b.Charset && a.Since == b.Since && slices.Equal(a.Crawls, b.Crawls)
+		a.Charset == b.Charset && a.Since == b.Since && a.DoubtedIn == b.DoubtedIn && slices.Equal(a.Crawls, b.Crawls)
 }
 
 // takeUp adds siblings to the result as links of their page. It returns the keys of those that the collection has.
@@ -141,6 +141,7 @@ func (s *sifter) takeUp(siblings []*backlogs.Entry, seed uint32) (settled []back
 		}
 	})
 	found := &wire.Result{Links: asBacklog(links.Links()), Charset: first.Charset}
+	s.has = s.has.After(first.DoubtedIn)
 	s.mending(first.Crawls, time.Unix(0, first.Since), func() { s.addLeftover(page, found) })
 	lacking := map[string]bool{}
 	for link := range crawl.Links(found.Links).Each() {
