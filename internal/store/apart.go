@@ -83,6 +83,8 @@ func (a *apart) bindOwn(ctx context.Context, o *owner) error {
 	_, err := Read(ctx, a.main, ApartMarker)
 	if errors.Is(err, ErrNotFound) {
 		err = Claim(ctx, a.own, identity)
+	} else if err == nil {
+		a.marked.Store(true) // A full main store would refuse the marker again and again, and delay each upload.
 	}
 	if err == nil {
 		Bind(a.own, identity, o.log)
