@@ -179,6 +179,9 @@ func retry(ctx context.Context, attempt func(try int) error) error {
 		if err == nil || try == readTries-1 || errors.As(err, new(finalError)) || doubt.isSettled(began, err) {
 			return err
 		}
+		if try > 0 && store.ColdObject(err) != "" { // It takes hours to come back.
+			return err
+		}
 		// The first repeat comes at once, since most often the bytes have merely moved.
 		if !wait.Sleep(ctx, wait.Backoff(try, retryPause, time.Minute)-retryPause) {
 			return ctx.Err()

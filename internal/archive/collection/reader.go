@@ -15,6 +15,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -94,7 +95,14 @@ var ErrPassedOver = fmt.Errorf("a crawl of the collection cannot be read: %w", p
 type unread struct{ cause error }
 
 func (u unread) Error() string { return fmt.Sprintf("%v: %v", ErrUnreadable, u.cause) }
-func (u unread) Unwrap() error { return ErrUnreadable }
+
+// Unwrap hides the cause, since a missing table must not pass for a missing capture. Only cold storage shows, which a user can act on.
+func (u unread) Unwrap() []error {
+	if object := store.ColdObject(u.cause); object != "" {
+		return []error{ErrUnreadable, &store.Withheld{Object: object, Cold: true}}
+	}
+	return []error{ErrUnreadable}
+}
 
 // read calls look with the collection's parts, and again with later ones if one of them fails.
 func (r *Reader) read(ctx context.Context, look func([]indexPart) error) (err error) {
