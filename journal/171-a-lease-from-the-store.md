@@ -46,3 +46,5 @@ A change of a tenant's limits holds up the reads of that tenant's crawls, since 
 - Row 78 of `lab/promises` accepts that 503 for a status only if it has a result, and a change of that crawl or its tenant was open. Only such a status may wait 4 s, so the clients now wait 5 s for a status instead of 2. The result must show the change.
 - `TestADeletedCrawlWithoutFilesOrAReplicaIsNoLongerCharged`, an expected failure, now demands that the crawl is kept, since nothing is erased while the evidence cannot be read.
 - The expected failures of 108, 119, 162 and 618 are deleted. They are limits.
+
+An independent check read the replacements in `backup`, `lab/e2e` and `lab/promises`. Each old assertion was one that the lease or the waiting reads replace, and the new ones demand the 503 and the old answer in its result. Row 78 still holds every other status to its old time. The test of a deleted crawl without files asserts a limit, and no longer a fault. The reads that were missed are [1971](bugs/1971-a-401-confirms-a-deletion.md).

@@ -27,3 +27,5 @@ Each shared store costs two uploads, two deletions and about four listings in te
 
 ## Tests that were replaced
 The two tests in `rivals_test.go` allowed some changes, or were expected to fail. They now allow no upload or deletion by the trial. The test of 178 was an expected failure, and now also takes over.
+
+An independent check found the new tests stricter than the old ones. It also ran real processes through an upgrade from format 11, three kinds of trial, and the loss of the store and all disks. No trial changed the first cluster's replica or ledger store.

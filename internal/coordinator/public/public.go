@@ -148,7 +148,11 @@ func (r *request) serveLink(l link) (err error) {
 	if r.Method == http.MethodPost && l.view != asServed {
 		return errMethod
 	}
-	read := ledger.BeginRead(r.cfg.Ledger, rules.Shown{Tenant: r.tenant, Subjects: []rules.Subject{{Topic: rules.TopicPublic}, {Topic: rules.TopicPublished}}})
+	shown := rules.Shown{Tenant: r.tenant, Subjects: []rules.Subject{{Topic: rules.TopicPublic}, {Topic: rules.TopicPublished}}}
+	if r.secret != "" { // A replay link ends with its token.
+		shown.Subjects = append(shown.Subjects, rules.Subject{Topic: rules.TopicTokens})
+	}
+	read := ledger.BeginRead(r.cfg.Ledger, shown)
 	r.collection, err = r.published(r.ctx)
 	if err = cmp.Or(read.Confirm(r.ctx, func() {}), err); err != nil {
 		return err

@@ -121,6 +121,8 @@ func TestAReadWaitsForTheChangesThatItShowsAndForNoOthers(t *testing.T) {
 		{"library", "POST /v1/schedules", `{"cron": "@yearly", "crawl": ` + someCrawl + `}`, "/v1/schedules", "@yearly"},
 		{"operator", "DELETE /v1/schedules/SCHEDULE", "", "/v1/schedules", `"schedules":[]`},
 		{"library", "POST /v1/blocks", `{"url": "http://a.test/", "reason": "order"}`, "/v1/blocks", "order"},
+		{"library", "PATCH /v1/crawls/ENDED", `{"name": "renamed"}`, "/wasapi/v1/webdata", `"files"`},
+		{"library", "PATCH /v1/crawls/CRAWL", `{"name": "renamed"}`, "/wasapi/v1/webdata", `"files"`},
 		{"library", "POST /v1/tokens", `{"name": "Ada", "role": "reader"}`, "/v1/tokens", "Ada"},
 	} {
 		simulateOutage(t, func(o *outage) {
@@ -158,6 +160,39 @@ func TestAReadWaitsForTheChangesThatItShowsAndForNoOthers(t *testing.T) {
 			o.want(map[bool]int{true: 404, false: 200}[c.shows == "null"], "library", "GET "+spell(c.read), "")
 		})
 	}
+}
+
+func TestATokenIsRefusedForGoodOnlyOnceTheStoreHasItsEnd(t *testing.T) {
+	for _, c := range []struct{ who, change string }{
+		{"library", "DELETE /v1/tokens/ID"}, {"operator", "DELETE /v1/tenants/library/token"}, {"operator", "POST /v1/tenants/library/token"},
+	} {
+		simulateOutage(t, func(o *outage) {
+			token := o.want(201, "library", "POST /v1/tokens", `{"name": "Ada", "role": "curator"}`)
+			o.tokens["Ada"] = token["token"].(string)
+			o.setStore(storetest.ErrInjected)
+			o.want(401, "stranger", "GET /v1/crawls", "")
+			o.unconfirmed(c.who, strings.Replace(c.change, "ID", token["id"].(string), 1), "")
+			for line, body := range map[string]string{"GET /v1/crawls": "", "POST /v1/crawls": someCrawl} {
+				if answer := o.want(503, "Ada", line, body); answer["type"] == api.ProblemUnconfirmed || answer["result"] != nil {
+					t.Errorf("after %s, the token's %s seems to have worked: %v", c.change, line, answer)
+				}
+			}
+			o.want(200, "museum", "GET /v1/crawls", "")
+			o.setStore(nil)
+			time.Sleep(2 * time.Second)
+			o.want(401, "Ada", "GET /v1/crawls", "")
+		})
+	}
+}
+
+func TestABlocksCountWaitsForTheDeletionOfACollection(t *testing.T) {
+	simulateOutage(t, func(o *outage) {
+		o.want(201, "library", "POST /v1/collections", `{"name": "c"}`)
+		block := o.want(201, "library", "POST /v1/blocks", `{"url": "http://a.test/"}`)["id"].(string)
+		o.setStore(storetest.ErrInjected)
+		o.unconfirmed("library", "DELETE /v1/collections/c", "")
+		o.unconfirmed("library", "GET /v1/blocks/"+block, "")
+	})
 }
 
 func TestALaterChangeOfATenantDoesNotHideThatOfItsLimits(t *testing.T) {

@@ -94,7 +94,7 @@ var collectionKinds = []kind{
 			if w.Delete { // A label is deleted only with its crawl.
 				return Shown{}
 			}
-			return shownOf(written(w, new(wire.Label)).Tenant, Subject{TopicCrawls, w.name}, Subject{TopicCollections, ""}, Subject{TopicPublic, ""})
+			return shownOf(written(w, new(wire.Label)).Tenant, Subject{TopicCrawls, w.name}, Subject{TopicNames, ""}, Subject{TopicCollections, ""}, Subject{TopicPublic, ""})
 		},
 	},
 	{

@@ -327,6 +327,9 @@ func alteredByRecord(s *State, w write) Shown {
 		old = c.record
 	}
 	altered := shownOf(cmp.Or(record.Tenant, old.GetTenant()), Subject{TopicCrawls, w.name})
+	if old != nil && !w.Delete && !bytes.Equal(record.Spec, old.Spec) {
+		altered.Subjects = append(altered.Subjects, Subject{TopicNames, ""})
+	}
 	for _, id := range slices.Compact([]string{record.Collection, old.GetCollection()}) {
 		if in := s.Collections.byID[id]; in != nil {
 			altered.Subjects = append(altered.Subjects, Subject{TopicCollections, in.Name})

@@ -21,6 +21,7 @@ type Topic string
 const (
 	TopicCrawls      Topic = "crawls"      // their states, settings and labels, by id
 	TopicArchives    Topic = "archives"    // whether a crawl exists and so can be downloaded, by its id
+	TopicNames       Topic = "names"       // of crawls, which the list of sealed files shows
 	TopicCollections Topic = "collections" // by name
 	TopicPublic      Topic = "public"      // which captures a tenant lets the public see
 	TopicPublished   Topic = "published"   // which of its collections

@@ -26,7 +26,7 @@ func (s *Service) addBlockRoutes(r *httpapi.Router) {
 		Shows:   httpapi.ShowsTopic(rules.TopicBlocks),
 		Summary: "List blocks"}, s.listBlocks)
 	httpapi.Add(r, httpapi.Route{ID: "get-block", Access: httpapi.Reader, Method: http.MethodGet, Path: "/v1/blocks/{id}",
-		Shows:   httpapi.ShowsTopic(rules.TopicBlocks),
+		Shows:   httpapi.ShowsTopic(rules.TopicBlocks, rules.TopicCollections),
 		Summary: "Get a block, and how many captures it covers"}, s.getBlock)
 	httpapi.Add(r, httpapi.Route{ID: "delete-block", Access: httpapi.Admin, Method: http.MethodDelete, Path: "/v1/blocks/{id}", Summary: "Lift a block"}, s.deleteBlock)
 	httpapi.Add(r, httpapi.Route{ID: "release-crawl", Access: httpapi.Admin, Method: http.MethodPost, Path: "/v1/crawls/{id}/release",

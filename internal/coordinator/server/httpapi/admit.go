@@ -49,7 +49,7 @@ func (router *Router) admit(rt Route) func(huma.Context, func(huma.Context)) {
 		if err != nil || rt.InOutage == Refused || !rt.changes() && !caller.Operator {
 			err = cmp.Or(lapsed, err) // A refusal may be out of date too.
 		}
-		if err != nil {
+		if err = router.confirmRefusal(r, err); err != nil {
 			if strings.HasPrefix(rt.Path, WASAPIPath) { // Some clients send a password only when they are asked.
 				w.Header().Set("WWW-Authenticate", `Basic realm="fairshare"`)
 			}

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -21,17 +22,22 @@ import (
 type Shows func(r *http.Request, caller Caller) rules.Shown
 
 // ShowsTopic is for a read of the one thing that {id} or {name} names in its path, or else of all things of a topic.
-func ShowsTopic(topic rules.Topic) Shows {
+// If the answer also counts or names things of other topics, those follow.
+func ShowsTopic(topic rules.Topic, others ...rules.Topic) Shows {
 	return func(r *http.Request, caller Caller) rules.Shown {
-		return rules.Shown{Tenant: tenantShown(r, caller), Subjects: []rules.Subject{{Topic: topic, Name: r.PathValue("id") + r.PathValue("name")}}}
+		subjects := []rules.Subject{{Topic: topic, Name: r.PathValue("id") + r.PathValue("name")}}
+		for _, other := range others {
+			subjects = append(subjects, rules.Subject{Topic: other})
+		}
+		return rules.Shown{Tenant: tenantShown(r, caller), Subjects: subjects}
 	}
 }
 
-// ShowsAccount is for a read of tenants, or of the one that {name} names. Such an answer also counts their crawls.
+// ShowsAccount is for a read of tenants, or of the one that {name} names. Such an answer also counts their crawls and bytes.
 func ShowsAccount(r *http.Request, caller Caller) rules.Shown {
 	return rules.Shown{
 		Tenant:   cmp.Or(r.PathValue("name"), tenantShown(r, caller)),
-		Subjects: []rules.Subject{{Topic: rules.TopicTenants}, {Topic: rules.TopicCrawls}, {Topic: rules.TopicTokens}},
+		Subjects: []rules.Subject{{Topic: rules.TopicTenants}, {Topic: rules.TopicCrawls}, {Topic: rules.TopicTokens}, {Topic: rules.TopicSeedLists}},
 	}
 }
 
@@ -85,6 +91,22 @@ func confirmedRead[I, O any](router *Router, rt Route, handler func(context.Cont
 		return out, err
 	}
 }
+
+// confirmRefusal takes the error for a token or link that is not valid. Whoever has just deleted a token would take that 401 as proof,
+// so it waits like a read. A deleted token names no tenant any more, so the changes to all tenants' tokens count.
+func (router *Router) confirmRefusal(r *http.Request, refusal error) error {
+	if !errors.Is(refusal, ErrUnauthorized) || r.Header.Get("Authorization") == "" && !r.URL.Query().Has("signature") {
+		return refusal
+	}
+	read := ledger.BeginRead(router.cfg.Ledger, rules.Shown{Subjects: []rules.Subject{{Topic: rules.TopicTokens}}})
+	if read.Confirm(r.Context(), func() {}) != nil {
+		return errTokenInDoubt
+	}
+	return refusal
+}
+
+// errTokenInDoubt is not of the type api.ProblemUnconfirmed, which would tell a client that its change is in force.
+var errTokenInDoubt = fmt.Errorf("%w: the token is not valid now, but the store lacks the latest changes to tokens, so this refusal is not final", ErrUnavailable)
 
 func newUnconfirmedRead(out any) *unconfirmed {
 	p := &unconfirmed{ErrorModel: newProblem(http.StatusServiceUnavailable,
