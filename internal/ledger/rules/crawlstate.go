@@ -325,6 +325,8 @@ func alteredByRecord(s *State, w write) Shown {
 	var old *wire.CrawlRecord
 	if c := s.Crawls.byID[w.name]; c != nil {
 		old = c.record
+	} else if w.Delete { // The crawl has retired. Its deletion has a note of its own, which names its tenant.
+		return Shown{}
 	}
 	altered := shownOf(cmp.Or(record.Tenant, old.GetTenant()), Subject{TopicCrawls, w.name})
 	if old != nil && !w.Delete && !bytes.Equal(record.Spec, old.Spec) {
