@@ -91,7 +91,7 @@ The package's tests were then run 71 times, two at once on two or four cores of 
   the others, and that disk lacked the last write. The test now first makes a write that needs that disk, and still allows no loss.
 
 ## What the guard could not do: when no good disk is left
-The guard compares the members' disks with each other, and with nothing else. In [a run on separate VMs](../lab/reports/failing-parts.md), a mistake in the
+The guard compares the members' disks with each other, and with nothing else. In [a run on separate VMs](runs/failing-parts.md), a mistake in the
 fault script emptied two disks of three. The ledger stopped, rightly, and asked for an override for six minutes. The script then put copies that were
 14 minutes old on the last good disk and on one of the empty ones. With two old disks and an empty one, **the ledger went on by itself**: the saved
 pages fell from 334,350 to 73,602, and 215 crawls were paused as damaged.

@@ -201,7 +201,7 @@ The price, in `lab run start`, five pairs of runs side by side:
 | after | 19 to 25 | 233 to 280 | 595 to 629 |
 | after, with writes 2 ms apart instead of 10 (two runs; not kept) | 17, 21 | 236, 240 | 621, 580 |
 
-[With 300 workers](../lab/reports/first-results.md#what-the-later-fixes-cost), in three pairs of runs that include other fixes, start p50 went from 9 to 11 ms to 11 to 14, and p99 from 147 to 200 ms
+[With 300 workers](runs/first-results.md#what-the-later-fixes-cost), in three pairs of runs that include other fixes, start p50 went from 9 to 11 ms to 11 to 14, and p99 from 147 to 200 ms
 to 178 to 212. With 1,000 the difference was less than that between runs. The price has not been measured on separate VMs, where a write takes longer.
 
 **Politeness** held in 3,000 simulated storms with inventories, and in 3,000 runs in which timid crawls come to a new host just as leaders change: 1.8 million requests.

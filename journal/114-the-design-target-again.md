@@ -26,7 +26,7 @@ The last run lost and doubled nothing. But its worst share was 43%, over a hundr
 - Does a crawl of 20 million seeds keep 3,500 pages a second on real disks and Ceph, beside the ordinary day? One machine cannot carry Ceph and that day together. About ten machines of eight cores can.
 
 ## What they answered
-[The report](../lab/reports/design-target.md) has the figures.
+[The report](runs/design-target.md) has the figures.
 
 **The collector fell behind again, for two new reasons.** Its groups allowed 64 calls, so the 250 that the leader reserves for it were never used. And a pass that was behind outlasted the leader's two minutes, after which
 the other follower began by reading 10,000 logs, and took longer still. The simulation had shown neither: its store answers in 20 ms, and it has one coordinator. A pass now stops at three quarters of its time, and has a call for every two workers.
@@ -45,7 +45,7 @@ That one had 700 MB waiting in its sockets, and the others had about 6. With one
 We stopped after three minutes, without an audit. The stalls of the first two runs looked the same, so a starved disk is now a likelier cause than our two suspects. Eight workers' machines also lost a quarter or more of their CPU, so another try could not have told whose the missed shares are.
 
 ## The national crawl on Ceph
-[The report](../lab/reports/design-target.md#a-national-domain-beside-the-ordinary-day) has the figures. The frontier's benchmark had kept 3,500 pages a second on one core, but it fetched nothing. A real holder also hands out the visits, and in a national crawl's first minutes every page is a new host, with its name, its address, its robots.txt and its domain's budget.
+[The report](runs/design-target.md#a-national-domain-beside-the-ordinary-day) has the figures. The frontier's benchmark had kept 3,500 pages a second on one core, but it fetched nothing. A real holder also hands out the visits, and in a national crawl's first minutes every page is a new host, with its name, its address, its robots.txt and its domain's budget.
 On one core its profile was flat: 32% for the frontier, 25% for the borrowers' exchanges, 13% for garbage collection. On four cores it used 2.3, and its goroutines waited for the partition's lock. So that lock is the next thing to split. The run also found [a share that stayed at a seventh](78-cpu-as-slots.md#a-giant-on-a-large-worker).
 
 ## Mistakes

@@ -52,4 +52,4 @@ The change of row 173's script in 410b340 is right: the contract skips only what
 One new script was wrong. It wanted a moved run's embeds in its new collection at once, and they [follow a moment later](121-guests-of-a-collection.md). It now allows the five seconds that the contract gives a finished crawl, and deletes the embeds' own crawl meanwhile.
 
 On 314992e, four of ten new seeds passed, and none lost or doubled a page. Starts among faults now hold in nine, but shares in only five. The runs also found two small bugs in the newest code:
-a restore that meets a full store waits as if no sound copy existed, and a worker with an import can have one request too many open. [The report](../lab/reports/recorded-check.md) has each run.
+a restore that meets a full store waits as if no sound copy existed, and a worker with an import can have one request too many open. [The report](runs/recorded-check.md) has each run.

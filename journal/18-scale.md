@@ -95,7 +95,7 @@ them after an election would send some to the coordinator that has just died.
 ### With giants
 `lab run thousand` has giants in every spare slot, and loses a quarter of its workers. Each worker now dials from a loopback address
 of its own, and the sites are 33 processes, since one may have only 20,000 descriptors. At 8181679 it passed the audit, at 4,860 pages
-a second and with the leader at 1.57 cores, so renewals stay where they are. [The results](../lab/reports/first-results.md) have the figures and the misses.
+a second and with the leader at 1.57 cores, so renewals stay where they are. [The results](runs/first-results.md) have the figures and the misses.
 
 ### What failed
 - **Giants on one machine.** `design-target`, cut down to ten slots a worker, collapsed with 69% of the
@@ -156,7 +156,7 @@ Two things were left:
 ## Fifty thousand pages a second, on separate VMs
 The design target had only run on one machine, at a tenth of its page rate. This is what it took on separate VMs with Ceph.
 The last run kept 54,200 pages a second for six minutes and lost nothing with a quarter of its workers. **Its audit still failed**, on the share
-of one crawl in 9,701. [The results](../lab/reports/first-results.md#on-separate-vms) have the three full runs side by side.
+of one crawl in 9,701. [The results](runs/first-results.md#on-separate-vms) have the three full runs side by side.
 
 ### The machines
 A run at a tenth of the size said that we would need 170 cores, tunnels included, and Ceph a terabyte for three copies. We planned 110
@@ -257,7 +257,7 @@ Smaller things that the timers showed:
 
 ## The design target on the real web
 The runs above reached their sites by `--connect-to`, without names, TLS, third parties or shared addresses. [The web that has those](28-a-lab-web-like-the-real-one.md) ran only in one process.
-[The report](../lab/reports/design-target.md) has two runs of it on separate VMs. They reached 56,000 pages a second, and no clean audit.
+[The report](runs/design-target.md) has two runs of it on separate VMs. They reached 56,000 pages a second, and no clean audit.
 
 ### One web from many machines
 The gate bounds the connections to each address, so 200,000 hosts need addresses of their own, and we had one for each VM.

@@ -37,7 +37,7 @@ count as lost too. What is never served needs a warning. Stretch counts every cr
 | workers that reach no site | had no such fault | `cut-off`: 40% of all pages archived |
 | the ordinary day | passed | `real-day`: 53% of the crawls that had time to finish did not |
 
-On the new code every crawl of `real-day` finishes complete, with a stretch of 1.06 at p99. The results are in the reports on [trouble and old disks](../lab/reports/trouble-and-old-disks.md) and on [the real day](../lab/reports/real-day.md).
+On the new code every crawl of `real-day` finishes complete, with a stretch of 1.06 at p99. The results are in the reports on [trouble and old disks](runs/trouble-and-old-disks.md) and on [the real day](runs/real-day.md).
 
 ## The options for the web
 We built only the last of these, so the others have reasons and no measurements.

@@ -75,7 +75,7 @@ In `fragile-hosts`, through the deaths of a worker, the leader and then all node
 A platform that gets two new crawls a second held them up while it was cold, with a stretch of 1.8 at p99, since its bound grows by only one a second. Once warm it held up none.
 
 ### A later fix: new crawls go first at an address too
-At [the design target](../lab/reports/design-target.md), new crawls waited up to 85 s for their first request. All the slowest were at addresses that dozens of crawls shared.
+At [the design target](runs/design-target.md), new crawls waited up to 85 s for their first request. All the slowest were at addresses that dozens of crawls shared.
 An address's line was ordered by usage after the turn, so a crawl of weight 1 came after every other had had as many turns as its weight. Hosts had a rule for newcomers, and addresses had none.
 
 | 100 crawls of weight 10 at 8 connections, on simulated time | a new crawl of weight 1 starts after |

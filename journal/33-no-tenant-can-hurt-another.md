@@ -335,7 +335,7 @@ Each is one run of `fairshare up` with two workers, while another tenant started
 | a new crawl with a banned `user_agent` every 2 s, and a `Retry-After` of 10 s | the victim made 199 requests in 80 s, of 400 alone, and 5 before the change. None fell into a closure | 15 ms |
 
 ## Later: a third search
-[A third search](../lab/reports/attacks.md) found seven more ways, and has the figures. Two of the four that we mended were work that no turn paid for, and one was a scan that is now an index.
+[A third search](runs/attacks.md) found seven more ways, and has the figures. Two of the four that we mended were work that no turn paid for, and one was a scan that is now an index.
 
 **A retry's named pages.** A holder takes a renderer's reply outside any share of its CPU. That had been safe only because a browser is far slower than a frontier, and the round that names a site's pages uses no browser.
 Only the last option was built.

@@ -19,7 +19,7 @@ Each crawl starts from the home page with the default scope, less other hosts. W
 So we now match Wget, and do not beat it on this measure. What is still missing has a name that a script computes: the wiki's one bundle of modules, the generator's 31 chunks
 that it prefetches for later clicks, and all of the manual. Only a browser finds those. The generator and the wiki get no warning, since their text is in their HTML.
 
-These were one-off runs. `scripts/sites.sh` now builds seven such sites for CI, and [a report](../lab/reports/real-sites.md) has Heritrix's figures and those [with a renderer](37-which-pages-are-rendered.md).
+These were one-off runs. `scripts/sites.sh` now builds seven such sites for CI, and [a report](runs/real-sites.md) has Heritrix's figures and those [with a renderer](37-which-pages-are-rendered.md).
 The list of pages that are judged comes from the content, because a list from the crawl would excuse every page that it never found. Requests are noted by the server, which also sees those of workers and prefetches.
 We meant to judge replay as readers see it, through pywb's rewriting. But on complete archives its rewriting on the server showed 0 of the application's 13 pages, and that in the browser 1 of the manual's 13. So the test uses pywb as a proxy.
 

@@ -4,7 +4,7 @@ Two faults stopped new crawls for many seconds although a quorum was there: a cu
 take under a second at p99 through each of four faults. A lost rack's crawls still need over 4 s to save again, and with a lease of 3 s they cannot do it in 3.
 
 ## The problem
-[Runs on separate VMs](../lab/reports/failing-parts.md) had start p99s of several seconds round faults, and a spike tried first remedies (the spike `faults`†).
+[Runs on separate VMs](runs/failing-parts.md) had start p99s of several seconds round faults, and a spike tried first remedies (the spike `faults`†).
 To tell the causes apart, `lab/stalls.sh` gives each of three coordinators a network namespace,
 and submits ten crawls a second for a minute to twelve workers, through one fault. Its client does what [the API advises](../docs/api.md#the-promises), and sends a POST to the next coordinator after 500 ms of silence.
 
@@ -113,7 +113,7 @@ Hedging the calls themselves would have two coordinators prepare one download. A
 - **That a crawl was stuck** in two runs with a slow leader, before the mend. It was a cancel that the lab repeated for 50 s, seemingly because the slow ledger and the 2 s wait for the holder together outlasted the lab's 3 s.
 
 ## What remains to be done
-- The four faults on separate VMs, at full size and with Ceph. [A rack that takes a Ceph host with it](../lab/reports/design-target.md#a-rack-that-takes-the-leader-and-a-ceph-host-with-it) has been run there, and needs 7.7 to 10.9 s where the aim is 7.
+- The four faults on separate VMs, at full size and with Ceph. [A rack that takes a Ceph host with it](runs/design-target.md#a-rack-that-takes-the-leader-and-a-ceph-host-with-it) has been run there, and needs 7.7 to 10.9 s where the aim is 7.
 - A cut of a loaded leader that is long enough to fill a stream's buffer.
 - The design target with a clean audit, which this work did not attempt.
 

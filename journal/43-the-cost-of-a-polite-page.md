@@ -78,7 +78,7 @@ Level 1 takes 327 µs with a cold cache, but its archives are 3% larger. On the 
 - **Reports once a second** would spare the leader a third of its calls. They would also double the delay in the loop that keeps shares, which matter more.
 - **A ledger write for each crawl each second** is about a fifth of the coordinators' CPU, or 3% of the whole. Longer intervals [lengthen small crawls after a crash](01-one-pack-one-commit.md#how-often-to-commit).
 - **Bytes that are stored three times** are in the last row of the profile. Without the second copy the store [holds twice as much garbage](02-packs-and-sealing.md#a-later-fix-repacking-slow-crawls).
-- **The leader** took [2.3 to 2.7 cores at the design target](../lab/reports/design-target.md), and its followers about half of that. That web has crowded addresses and third parties, so the gate, which only the leader can run, now has much to do.
+- **The leader** took [2.3 to 2.7 cores at the design target](runs/design-target.md), and its followers about half of that. That web has crowded addresses and third parties, so the gate, which only the leader can run, now has much to do.
 
 ## The stall every 15 s
 We [had seen](31-slots-as-a-mean.md) barriers stall for 50 to 100 ms with that period, and could not make it happen again. With 2,000 crawls on 40 workers we timed every write to the ledger for a minute, and what else has that period.

@@ -216,7 +216,7 @@ Models wrote the code, and made the checks and reviews. An *independent* check w
 
 ## Repeating a measurement
 In commands, `lab` is `go run ./lab/cmd/lab`. A command belongs to the code of its time. Those in files 1 to 22, above their bugs, run at f72ae09 unless they name another commit.
-Designs that lost are patches in [experiments](experiments), and the latest checks are in [lab/reports](../lab/reports/README.md).
+Designs that lost are patches in [experiments](experiments), and reports of checks are in [runs](runs/README.md).
 
 "The design" is the plan that we began with. It rested on four *spikes*, which are throwaway programs:
 `git show 4718f21:spikes/ledger/RESULTS.md`, and likewise `frontier`, `objectstore` and `peers`.

@@ -26,12 +26,12 @@ On real processes, with `--strict --with all --calm 85`, four runs side by side:
 | 71304 | 88.6% | 91.4% | 89.5% | 1.3; 1.4 s | 6; 6 |
 
 A form that also measured a crawl's surplus by its use gave `giant2` 91.8% to 95.1% on those seeds, and broke rows 8, 8, 35 and 6. It was no better in simulation, and failed two older tests.
-[Ten new seeds on busy cores](../../lab/reports/recorded-check.md) all failed, and `giant2` fell short in five. Only 91% to 94% of the slots were busy there, which no division can repay.
+[Ten new seeds on busy cores](../runs/recorded-check.md) all failed, and `giant2` fell short in five. Only 91% to 94% of the slots were busy there, which no division can repay.
 Three more, with three cores each, all kept their shares: `giant2` had 92.7% to 94.8%, and the worst 91.0%. One of them missed its starts.
 
 **A second tracing** listed every stall of the two crawls that cannot be repaid. It found [724](724-long-visit-seems-to-hang.md), [725](725-hand-over-waits-for-held-pack.md), and that giants [crowded them out](../140-crawls-that-cannot-be-repaid.md) for seconds after each fault.
 Row 145 was [723](723-name-waits-for-unsent-twin.md). Coordinators that convene now also share one proof of each gateway, and hurry their first marks. What those two gain was not measured.
-With all that, [six of eleven new seeds](../../lab/reports/recorded-check.md) passed.
+With all that, [six of eleven new seeds](../runs/recorded-check.md) passed.
 
 **What stays.**
 - A crawl whose demand is met can never be repaid. Restarts of the coordinators cost it 2 to 4 points, and lost holders up to as much again. In 71304 it lost 4 more, since its next holder found no copy of its log while the store was away.

@@ -1,6 +1,6 @@
 package e2e
 
-// These are attacks by one tenant, from lab/reports/attacks.md.
+// These are attacks by one tenant, from journal/runs/attacks.md.
 
 import (
 	"fmt"

@@ -1,5 +1,5 @@
 about: a full cluster with busy users, for slow and full disks, a slow store, bad links and new machines, made by other means
-# It fills 16 workers. See lab/reports/failing-parts.md for the faults.
+# It fills 16 workers. See journal/runs/failing-parts.md for the faults.
 # Give the coordinators --seal-size 2MB --seal-age 100s --gc-grace 20s --gc-period 5s --keep-ended 45s.
 seed: 8521
 warmup: 20s

@@ -1,5 +1,5 @@
 about: the 2,000 crawls and 300 workers of rack, with small pages, for faults that are made by other means
-# See "On separate machines" in lab/README.md, and lab/reports/failing-parts.md for the faults.
+# See "On separate machines" in lab/README.md, and journal/runs/failing-parts.md for the faults.
 seed: 6029
 warmup: 40s
 duration: 280s

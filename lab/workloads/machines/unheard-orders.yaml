@@ -1,5 +1,5 @@
 about: every way of making a running crawl more polite, for cuts and crashes that are made by other means
-# See lab/reports/failing-parts.md for the faults. End the last one 15 s before the run ends.
+# See journal/runs/failing-parts.md for the faults. End the last one 15 s before the run ends.
 seed: 7411
 duration: 270s
 drain: 30s

@@ -4,7 +4,7 @@
     lab/promises/check.sh --strict --with all --seed 71350
 
 **Six of eleven new seeds passed.** None was repeated or left out, and none lost or doubled a page. Each had three cores, but 71356 and 71359 two, and other tests shared those throughout, at a load average of 55 to 105.
-The first four ran shortly before 5468a04e, and the rest on it. **So all had 376b8df5, which [has since been undone](../../journal/bugs/728-stalled-polite-crawls-take-last-slots.md).** Row 3 of the judge is stricter than below. Among faults:
+The first four ran shortly before 5468a04e, and the rest on it. **So all had 376b8df5, which [has since been undone](../bugs/728-stalled-polite-crawls-take-last-slots.md).** Row 3 of the judge is stricter than below. Among faults:
 
 | seed | `giant2`, % | worst share, % | start, p50; p99 | late starts | rows broken |
 |---|---|---|---|---|---|
@@ -53,11 +53,11 @@ Row 3 of the judge now allows the `HEAD`s that [the manual](../../docs/site-owne
 | seed | row | what happened |
 |---|---|---|
 | 71340 | 8 | Just after a restore, the leader was cut off with two workers, and a third was frozen. The next leader could grant no host until their leases had ended. A third start waited for another restore |
-| 71340 | 20 | [A retry got 503](../../journal/bugs/721-retry-refused-without-fault.md) without a fault. That is mended |
+| 71340 | 20 | [A retry got 503](../bugs/721-retry-refused-without-fault.md) without a fault. That is mended |
 | 71342, 71343 | 8 | The coordinators convened while each request to the store took up to 2 s. Starts took up to 4.7 s |
 | 71342 | 25 | A crawl began before the store had it, as it may after 0.4 s, and all coordinators lost their disks 14 ms later. It had not been confirmed, and its key made another. Not mended |
 | 71343 | 6 | Convening and restores cost `giant3` 4.6 points, which it could not make up for |
-| 71344 | 184 | [A check left out the replica](../../journal/bugs/722-check-leaves-out-replica.md). That is mended in part |
+| 71344 | 184 | [A check left out the replica](../bugs/722-check-leaves-out-replica.md). That is mended in part |
 | 71346 | 6 | `giant4` had twelve holders. One drained while the store was slow, and the crawl stood still for 9 s |
 | 71349 | 6 | `giant4`, whose demand is met and which so cannot be repaid, fell short alone. Its losses were not traced |
 
@@ -99,14 +99,14 @@ Without faults, shares were at least 95.3%, and starts took 0.2 to 0.6 s at p99.
 
 | row | what happened |
 |---|---|
-| 2 and 34, links | [A collision of hashes](../../journal/bugs/751-collision-makes-a-calendar.md) made a trap of a giant's site. That is mended |
-| 6 and 8, shares and starts | [Bug 713](../../journal/bugs/713-shares-among-faults.md) has the account, and twelve shorter runs |
+| 2 and 34, links | [A collision of hashes](../bugs/751-collision-makes-a-calendar.md) made a trap of a giant's site. That is mended |
+| 6 and 8, shares and starts | [Bug 713](../bugs/713-shares-among-faults.md) has the account, and twelve shorter runs |
 | 20, answers | In 71314 one retry got a 503 without any fault, and its repeat a 201. In 71315 a page of a WASAPI list that was begun among faults got 503 for 450 s, until the run ended. That answer says to list again, and the client asked for the same page |
 | 78, answers without the store | A coordinator was still rejoining on an empty disk when the store went, and answered 503 until that was back |
 | 145, aliases | A page was fetched under two of its names, around a hand-over among faults |
 | 174, replay | A public link got 429 after 8 s, among faults |
 
-Those of row 20 have since been mended, and so has [the likely cause](../../journal/bugs/717-hung-store-called-busy.md) of 174. That of 145 did not recur, and neither it nor 78 is mended.
+Those of row 20 have since been mended, and so has [the likely cause](../bugs/717-hung-store-called-busy.md) of 174. That of 145 did not recur, and neither it nor 78 is mended.
 
 ### Three more seeds, with three cores each
 These ran on 45580db, while the machine's other load fell. All kept their shares, and **one of three passed**.
@@ -120,7 +120,7 @@ These ran on 45580db, while the machine's other load fell. All kept their shares
 In 71322 a crawl tested a failing host by `HEAD`s for made-up URLs, which row 3 does not allow.
 
 ## On format 8, on a quiet machine
-[The recorded check](../promises/README.md) ran on 314992e, with ten new seeds side by side on a quiet machine, and three cores for each. No run was repeated or left out.
+[The recorded check](../../lab/promises/README.md) ran on 314992e, with ten new seeds side by side on a quiet machine, and three cores for each. No run was repeated or left out.
 
     lab/promises/check.sh --strict --with all --seed 46100
 
@@ -155,7 +155,7 @@ None of these breaches is mended.
 
 ### Earlier runs
 Two more were made while the new scripts were written, beside other work. Seed 46003 passed at 11e39ca, with a share of 93.1% and starts of 1.05 s.
-Seed 46002, at e213a6e, broke row 6 with 89.4%, and row 174 by [a slip in its script](../../journal/118-old-bugs-and-promises-checked.md#the-promises). There `giant2` lost 2.5 points to slow returns to full speed, 1.6 to reloads, 1.3 to lost borrowers, 1.0 to leases, and the rest in small parts.
+Seed 46002, at e213a6e, broke row 6 with 89.4%, and row 174 by [a slip in its script](../118-old-bugs-and-promises-checked.md#the-promises). There `giant2` lost 2.5 points to slow returns to full speed, 1.6 to reloads, 1.3 to lost borrowers, 1.0 to leases, and the rest in small parts.
 
 At 2f1f981, three of ten had passed. Starts broke in five of those, with up to 5.29 s, and shares in four, with 87.6% at worst. Four runs at 17f5de1a kept shares of 91.9% to 94.8%, and their starts.
 Those had neither the replica nor the nine newest scripts.

@@ -2,7 +2,7 @@
 
 Each aim, against what was measured. `lab` is `go run ./lab/cmd/lab`. **A figure is from a single run** unless several are
 listed. The version is the commit that ran; "in" a commit means that the journal recorded it there, and the run was shortly before.
-The journal's pages have the whole commands, the machines, and the worse runs. [The promises and their evidence](promises-and-evidence.md) has the independent check.
+The journal's pages have the whole commands, the machines, and the worse runs. [The promises and their evidence](../../lab/reports/promises-and-evidence.md) has the independent check.
 
 ## Under load, on one machine
 32 cores with nothing else to do, a folder store in memory, and giants in every slot that others leave. Each workload ran twice at 27698ff, with
@@ -38,7 +38,7 @@ Those recoveries say little: to fit one machine, the crawls of `thousand` rest f
 only one in its run, and we have not looked into it.
 
 An earlier run of `thousand`, at 8181679 and with another seed, had a status p99 of 296 ms and a stretch of 26 on shared hosts, where plain queueing would give 2.6.
-That was probably the round trip for each turn at the most popular host; [turns now grow when messages are slow](../../journal/12-turns-at-a-shared-host.md).
+That was probably the round trip for each turn at the most popular host; [turns now grow when messages are slow](../12-turns-at-a-shared-host.md).
 It did better in other things: a worst share of 93.6%, a median start of 54 ms and a slowest of 1,150, a leader of 1.57 cores, and workers of 132 MiB.
 
 ### Where the slowest starts spend their time
@@ -50,7 +50,7 @@ It did better in other things: a worst share of 93.6%, a median start of 54 ms a
 On the ordinary day the time goes at the worker. That fits its rule for slots that slow giants hold: a new crawl waits 100 ms before
 one is taken by force, and 190 ms if no giant there is over its share. At the design target it goes at the coordinators, and
 status calls are slow with it. They had cores to spare on average, on a machine that, at 8181679, had 80 to 270 threads waiting to run. A benchmark
-later showed that [the leader needs free cores while it collects its heap](../../journal/18-scale.md#the-leaders-slow-moments).
+later showed that [the leader needs free cores while it collects its heap](../18-scale.md#the-leaders-slow-moments).
 
 ### From 10 to 1,000 workers
 ![Throughput](results/throughput.svg)
@@ -83,7 +83,7 @@ Crawls do not notice. The cost does rise, as the coordinators read whole archive
 
 ### What the later fixes cost
 da60950 and a later version ran alternately, each with its own lab and a store in memory, on a machine of 32 cores that ran nothing else. Between them lie
-[a ledger write before a host's first grant](../../journal/11-politeness-across-crawls.md#a-later-fix-a-new-gate-grants-at-once-the-hosts-that-nobody-was-using) and changes to the gate and the planner. Each pair had a new seed.
+[a ledger write before a host's first grant](../11-politeness-across-crawls.md#a-later-fix-a-new-gate-grants-at-once-the-hosts-that-nobody-was-using) and changes to the gate and the planner. Each pair had a new seed.
 
     short='--set watch.sample=0.02 --set judge.share_5m=0'
     lab run ordinary-day --seed 9301 $short --set duration=150s --set drain=20s                 # to 9303
@@ -126,53 +126,53 @@ The later version ran first with the seeds 9314 to 9319. We have not found the c
 | A real site is archived as Wget sees it | a test | `go test ./lab/e2e -run RealSite` | |
 | Nothing lost or doubled while nodes fail, on a folder and on Ceph | tests | `go test ./lab/e2e -run NothingIsLost` | |
 | The audit catches three planted bugs | a test | `go test ./lab/e2e -run Planted` | |
-| [The baseline](../../journal/17-the-cost-of-a-page.md#against-the-first-working-version), three runs each, alternately | start p99 43 to 116 ms, then 39 to 92; worst share 87.7% to 95.8%, then 95.4% to 97.4%; 647 to 754 pages per CPU-second, then 1,049 to 1,133. **Worse:** status p99, 7 to 16 ms, then 22 to 23; a coordinator's memory, 70 MiB, then 105 | `lab run bench` | f51a815, 5abaee1 |
+| [The baseline](../17-the-cost-of-a-page.md#against-the-first-working-version), three runs each, alternately | start p99 43 to 116 ms, then 39 to 92; worst share 87.7% to 95.8%, then 95.4% to 97.4%; 647 to 754 pages per CPU-second, then 1,049 to 1,133. **Worse:** status p99, 7 to 16 ms, then 22 to 23; a coordinator's memory, 70 MiB, then 105 | `lab run bench` | f51a815, 5abaee1 |
 | The same at full speed | 2,045 to 2,311 pages per CPU-second, then 2,268 to 2,600; 6,667 to 7,022 pages a second, then 8,275 to 9,511. With the store in memory, one pair of three went the other way | `lab run cost` | f51a815, 5abaee1 |
 
-### [Fair shares](../../journal/10-the-strict-cap-on-slots.md#second-design-keep-a-slot-by-forecast)
+### [Fair shares](../10-the-strict-cap-on-slots.md#second-design-keep-a-slot-by-forecast)
 | aim | measured | command | version |
 |---|---|---|---|
 | 95% of a share in 5 minutes | 96.4%, 96.6% | `lab run fairness` | in f76a4c6 |
 | 90% in 30 seconds | 93.3%; among tarpits 92.8% to 94.2% in four runs | the same, and `tarpits` | after a312253 |
-| 95% in 5 minutes, [on workers of four slots](../../journal/10-the-strict-cap-on-slots.md#three-misses-on-small-workers-and-after-a-change-of-weight) | 95.1% to 95.4%; **missed** with 93.9%, and with 91.2%, 91.7% | `lab run kept-slots`; `no-room` for 315 s; `shared-and-giant` | in c5451d1 |
+| 95% in 5 minutes, [on workers of four slots](../10-the-strict-cap-on-slots.md#three-misses-on-small-workers-and-after-a-change-of-weight) | 95.1% to 95.4%; **missed** with 93.9%, and with 91.2%, 91.7% | `lab run kept-slots`; `no-room` for 315 s; `shared-and-giant` | in c5451d1 |
 | 95% of slots busy | 99.4%; **missed** on workers of four slots, with 92% to 98% | `lab run start`, `four-slots`, `no-room` | in c5451d1 |
 | Start p99 250 ms, stretch p99 1.1 | 186 ms, 0.89 | `lab run start` | in 890f2d5 |
 | 300 crawls in a second: start p99 2 s | 264 ms | the same | in 890f2d5 |
-| Fifty crawls of one host: no breach, turns by weight | no breach; the worst, at another host with mixed limits, got 90.7% of its turns. With `--seed 2`, 88.6%, once [a flaw of the audit](../../journal/12-turns-at-a-shared-host.md) was mended | `lab run shared-host` | after 9e5cbf0 |
+| Fifty crawls of one host: no breach, turns by weight | no breach; the worst, at another host with mixed limits, got 90.7% of its turns. With `--seed 2`, 88.6%, once [a flaw of the audit](../12-turns-at-a-shared-host.md) was mended | `lab run shared-host` | after 9e5cbf0 |
 | Round robin fails the check | it gets 0.8% of a share, in simulation | `go test ./internal/share -run Simpler` | b913b00 |
-| [The simulated design target](../../journal/10-the-strict-cap-on-slots.md#why-six-crawls-in-ten-thousand-missed-their-shares) | none of 10,000 crawls under 90%; the aim of 95% **missed** by twelve, the worst with 90.3% | `FAIRSHARE_SCALE=1000 go test ./internal/share -timeout 1h -run DesignTarget` | c386fa6 |
+| [The simulated design target](../10-the-strict-cap-on-slots.md#why-six-crawls-in-ten-thousand-missed-their-shares) | none of 10,000 crawls under 90%; the aim of 95% **missed** by twelve, the worst with 90.3% | `FAIRSHARE_SCALE=1000 go test ./internal/share -timeout 1h -run DesignTarget` | c386fa6 |
 | The same, later | the aim of 95% **missed** by one, with 94.6%; that of 90% in 30 seconds **missed** by eleven, the worst with 86.9% | the same | 6d55a68 |
 
 ### Bulkheads
 | aim | measured | command | version |
 |---|---|---|---|
-| [80 M URLs](../../journal/15-the-frontier.md#on-real-processes) within an hour, on one core and 512 MiB | [48 minutes](../../journal/02-packs-and-sealing.md#the-price-the-store-needed-twice-the-room-that-we-planned) with a tenth of the links new, at 24,000 to 34,000 a second, in 353 MiB and a store of 20 GB; the giant's own share **missed**, with 78%. Later, 90 M in ten minutes with half of them new | `lab run giant-frontier` | dea0f49; in eb9a23b |
-| The same for [the frontier alone](../../journal/15-the-frontier.md), a tenth new | 37 minutes; 307 MB resident; 119 B stored and 911 B uploaded for a URL | `go test ./internal/frontier -bench Grow` | 0297af5 |
+| [80 M URLs](../15-the-frontier.md#on-real-processes) within an hour, on one core and 512 MiB | [48 minutes](../02-packs-and-sealing.md#the-price-the-store-needed-twice-the-room-that-we-planned) with a tenth of the links new, at 24,000 to 34,000 a second, in 353 MiB and a store of 20 GB; the giant's own share **missed**, with 78%. Later, 90 M in ten minutes with half of them new | `lab run giant-frontier` | dea0f49; in eb9a23b |
+| The same for [the frontier alone](../15-the-frontier.md), a tenth new | 37 minutes; 307 MB resident; 119 B stored and 911 B uploaded for a URL | `go test ./internal/frontier -bench Grow` | 0297af5 |
 | 20 M on one host | through fetches, 11 minutes at 30,000 a second, in 165 MiB; the audit was clean | `lab run giant-frontier`, with the settings in its first comment and `--set duration=8m --set 'faults=[]'` | dea0f49 |
 | Its neighbours' start and stretch within 10% | stretch 0.97 against 0.96, shares 98.9%; start p99 **missed:** 51 ms against 35 | `lab run giant-frontier` | in eb9a23b |
 | It resumes within 1 s and 5 MB | 10 ms and 1.1 MB at 1 M URLs; 16 ms and 0.4 MB at 86 M; no URL lost | the same | in eb9a23b |
-| [A small crawl](../../journal/01-one-pack-one-commit.md#a-log-in-four-pieces) resumes in 4 requests, and holds 200 KB | at most 4; 61 KB | `go test ./internal/partition -run SmallCrawlResumes` | |
-| [Hostile sites](../../journal/13-hostile-sites.md): no death, memory holds | held, down to the least that a worker accepts: 123 MiB of 148, and 119 of 128 with 24 slots | `lab run hostile`, `siege` | 6090569 |
-| [Their neighbours keep their shares](../../journal/13-hostile-sites.md#measuring-where-the-neighbours-time-went) | 94% to 96% over three runs; in the siege 91% to 93% over four. **Missed** in the siege at the least memory: 76% to 87% | the same | 6090569 |
-| [Collection](../../journal/03-garbage-and-retention.md) without grace removes nothing needed | held over 1,166 downloads | `lab run garbage` | in 65703bb |
-| [20,000 crawls](../../journal/03-garbage-and-retention.md#ended-crawls): flat, and a store of 1.1 times the archives | 1.02 times. Flat but for idempotency keys, which stay a day. Since then also but for [retired crawls](../../journal/03-garbage-and-retention.md#a-later-fix-lists-without-the-store), up to a bound | `lab run soak` | in 45bd94e |
+| [A small crawl](../01-one-pack-one-commit.md#a-log-in-four-pieces) resumes in 4 requests, and holds 200 KB | at most 4; 61 KB | `go test ./internal/partition -run SmallCrawlResumes` | |
+| [Hostile sites](../13-hostile-sites.md): no death, memory holds | held, down to the least that a worker accepts: 123 MiB of 148, and 119 of 128 with 24 slots | `lab run hostile`, `siege` | 6090569 |
+| [Their neighbours keep their shares](../13-hostile-sites.md#measuring-where-the-neighbours-time-went) | 94% to 96% over three runs; in the siege 91% to 93% over four. **Missed** in the siege at the least memory: 76% to 87% | the same | 6090569 |
+| [Collection](../03-garbage-and-retention.md) without grace removes nothing needed | held over 1,166 downloads | `lab run garbage` | in 65703bb |
+| [20,000 crawls](../03-garbage-and-retention.md#ended-crawls): flat, and a store of 1.1 times the archives | 1.02 times. Flat but for idempotency keys, which stay a day. Since then also but for [retired crawls](../03-garbage-and-retention.md#a-later-fix-lists-without-the-store), up to a bound | `lab run soak` | in 45bd94e |
 
 ### Faults
 | aim | measured | command | version |
 |---|---|---|---|
-| [A rack of 500 crawls](../../journal/18-scale.md): recovery p99 6 s, and 1.3 times one worker's | 4.37 s, 1.12 times; **missed** on a swamped machine, with 8.12 s | `lab run rack --set duration=110s` | in 8181679 |
+| [A rack of 500 crawls](../18-scale.md): recovery p99 6 s, and 1.3 times one worker's | 4.37 s, 1.12 times; **missed** on a swamped machine, with 8.12 s | `lab run rack --set duration=110s` | in 8181679 |
 | The same at 1,500 store requests a second | 4.76 s, 1.04 times; 4,556 reads of 264 MB | and `--set store.per_second=1500` | in 8181679 |
 | Against eager downloads | no slower here: 4.39 and 4.77 s | the same | f622b13 |
 | Where the slowest recoveries spend their time | 3.27 s until the request, nearly all the lease; 1.89 s at the site; 0.22 s to commit | the same | in 8181679 |
-| [1,000 seeds](../../journal/22-how-we-test.md#seeded-faults-on-whole-clusters) pass, and catch planted bugs | 1,750 runs passed; 20 bugs caught, one only at the second trial | `FAIRSHARE_SEEDS=1000 go test ./internal/faulttest` | 6cb39d6 |
+| [1,000 seeds](../22-how-we-test.md#seeded-faults-on-whole-clusters) pass, and catch planted bugs | 1,750 runs passed; 20 bugs caught, one only at the second trial | `FAIRSHARE_SEEDS=1000 go test ./internal/faulttest` | 6cb39d6 |
 
 ### Cost and speed
 | aim | measured | command | version |
 |---|---|---|---|
-| [10 times Heritrix, twice Wget](../../journal/17-the-cost-of-a-page.md) | 2,372 to 2,866 pages per CPU-second: 20 and 3.6 times, by medians of three | `lab/peers/peers.py` | 52267bb |
+| [10 times Heritrix, twice Wget](../17-the-cost-of-a-page.md) | 2,372 to 2,866 pages per CPU-second: 20 and 3.6 times, by medians of three | `lab/peers/peers.py` | 52267bb |
 | Archives at most 15% over gzip's | 3.9%; 8.4% on real HTML | the same | 52267bb |
 | HTTPS; real HTML; Ceph | 2,614; 782; 1,824 pages per CPU-second, medians of three | `lab run cost`, `real-html` | 52267bb |
-| [One giant](../../journal/16-lending-against-splitting.md) saves 10,000 pages a second | 13,639 over 70 s, falling to 10,400 | `lab run one-giant --set duration=70s` | in eb9a23b |
+| [One giant](../16-lending-against-splitting.md) saves 10,000 pages a second | 13,639 over 70 s, falling to 10,400 | `lab run one-giant --set duration=70s` | in eb9a23b |
 | Status and list p99 of 100 ms at 10,000 crawls | 77 and 29 ms without giants; **missed** with them, above | `lab run scaling --scale 100` | ebbdf28 |
 
 ### Outputs
@@ -183,7 +183,7 @@ The later version ran first with the seeds 9314 to 9319. We have not found the c
 
 ## On separate VMs
 The VMs had eight cores each, of which their hosts took up to three at times. Their network ran through tunnels on those
-cores, and their processors differed. [The journal](../../journal/18-scale.md#fifty-thousand-pages-a-second-on-separate-vms) has the commands, and two earlier runs that collapsed.
+cores, and their processors differed. [The journal](../18-scale.md#fifty-thousand-pages-a-second-on-separate-vms) has the commands, and two earlier runs that collapsed.
 
 ### The design target
 1,000 workers, 10,000 crawls and 3,000 new ones a minute, on Ceph **with one copy**, as the disks had room for no more. The 250
@@ -241,9 +241,9 @@ On paper: 10,000 workers, 100,000 crawls, 30,000 new ones a minute and 500,000 p
 2. **The leader.** All reports, gate calls and plans pass through one process: 20 cores if it grows in proportion, and it is held to eight. A
    plan was 6% of its profile, or 40 ms of every 500, on one thread. Ten times that nearly fills the interval. Its memory would be 15 GiB, and a
    new leader charters no host until it has heard from all 10,000 workers.
-3. **Sealing's reads.** It reads each giant's section of each pack by itself, and [each minute of a slow crawl](../../journal/02-packs-and-sealing.md#a-later-fix-repacking-slow-crawls): about 10,000 a second, beside
+3. **Sealing's reads.** It reads each giant's section of each pack by itself, and [each minute of a slow crawl](../02-packs-and-sealing.md#a-later-fix-repacking-slow-crawls): about 10,000 a second, beside
    3.5 GB a second written twice. Losing a quarter of the workers adds 225,000 reads in ten seconds.
-   The leader alone would have to delete 8,000 packs a second, and [it barely keeps up](../../journal/18-scale.md#fifty-thousand-pages-a-second-on-separate-vms) with 800.
+   The leader alone would have to delete 8,000 packs a second, and [it barely keeps up](../18-scale.md#fifty-thousand-pages-a-second-on-separate-vms) with 800.
 4. **Idempotency keys.** The 500,000 that are kept would last 17 minutes, not a day.
 
 A single crawl stays at about 12,000 pages a second, whatever the cluster's size. Nothing in a worker grows with the cluster.

@@ -23,7 +23,7 @@ In the last four the leader is killed too, and is then brought back to its VM by
 was obeyed. Six seconds after the cut had healed, its kernel sent the first request again, and the crawl went back to 100. That befell two crawls, and 25 of their requests came too soon. The workers
 did as the ledger said, but a user had no way to guard against it. Since e71a056 such changes honour an `Idempotency-Key`. That commit made the lab's client send one, which loosens no check.
 
-**A worker with a very slow store was [trusted again too soon](../../journal/07-leases.md#a-later-fix-a-swamped-store-is-not-a-broken-link)**, and was given 19 crawls of healthy workers. They saved nothing for up to 14 s. See 8afb5ea.
+**A worker with a very slow store was [trusted again too soon](../07-leases.md#a-later-fix-a-swamped-store-is-not-a-broken-link)**, and was given 19 crawls of healthy workers. They saved nothing for up to 14 s. See 8afb5ea.
 
 **A crawl of slow sites needed 200 s to get its share back.** After fetching had stood still for 25 s, a crawl with a share of 335 slots had 15, and gained a tenth every 6.5 s. It got **44.8%** in
 five minutes, where the median was 85%. The planner raises such a crawl ever faster, but began afresh if 6 s had passed, and it waits two latencies and 1.5 s between steps: here 6.4 s. See e883215.

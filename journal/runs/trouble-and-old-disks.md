@@ -76,4 +76,4 @@ Our first runs on Ceph failed only because the lab could not see deletions there
 
 Short forms of all these but `dead-hosts` run with `FAIRSHARE_TEST_LONG=1 go test ./lab/e2e -run NoPageIsLost`.
 
-† This is [lost](../../journal/README.md#lost-commits). 6dab2e5 is the first later commit that exists.
+† This is [lost](../README.md#lost-commits). 6dab2e5 is the first later commit that exists.

@@ -1,11 +1,11 @@
 # After the last fix
 
-An independent review ran [the whole check](../README.md#the-whole-check) at 7c7d5f9†, on one machine and on separate VMs, and `go test ./...` on twenty VMs.
+An independent review ran [the whole check](../../lab/README.md#the-whole-check) at 7c7d5f9†, on one machine and on separate VMs, and `go test ./...` on twenty VMs.
 The tests found a panic. It was mended in b77cd9c†, and both parts of the check were then repeated with new seeds.
 
 **Every run of the check passed, at both commits, and no finished crawl lacked a URL that it could have had. But three of the twenty runs of the tests failed, where the aim is none.**
 Those twenty were not repeated at b77cd9c†, and the 1,000 seeds of `internal/faulttest` were no part of this check.
-A later run of those seeds at b77cd9c† failed once, on [a wrong status](../../journal/34-millions-of-seeds.md#a-later-fix-seeds-for-a-crawl-that-has-just-left-the-ledger). Its fix came after this check.
+A later run of those seeds at b77cd9c† failed once, on [a wrong status](../34-millions-of-seeds.md#a-later-fix-seeds-for-a-crawl-that-has-just-left-the-ledger). Its fix came after this check.
 
 ## On format 8
 Nineteen of its workloads ran again at 952644d, with seed 46800, and eighteen passed. The worst shares in `mixed-day`, `mixed-siege` and `fairness` were 98.0%, 96.0% and 97.1%, and `recovery` took 2.75 s at p99.
@@ -68,4 +68,4 @@ Seven workloads ran at 02406d9 with seed 46700, up to three at once on three cor
 - `hostile` failed `finishes` in both of its runs. Its sites `headers` and `broken` refuse `HEAD`, and fail at all their last pages, so only a second GET for a saved page could tell them from a site that is down.
   Beside other load it also failed `shares`, with 43%. Alone on five cores, the worst share was 94.9%.
 
-† This is [lost](../../journal/README.md#lost-commits). 6dab2e5 is the first later commit that exists.
+† This is [lost](../README.md#lost-commits). 6dab2e5 is the first later commit that exists.

@@ -16,7 +16,7 @@ Memory is a process's peak resident size. A start is the time from a victim's PO
 | 3. Ask for `cdxj?version=N` on 64 connections, with ever new lengths within a sealed file of 50,000 pages. Each makes the file's rows anew, even if the answer is 404 | The coordinator took 2.7 of 3 cores, and the median start went from 9 to 66 ms | 0.25 cores, and 10 ms | `TestAVersionWithinASealedFileIsMadeInItsTenantsTurn` |
 | 4. Make 15,000 schedules, and try again and again to delete the base of the last. Each try looks at all of them under the ledger's lock | 0.8 of the one core, and the median start went from 8 to 83 ms | 0.3, and 14 ms | none, since only its speed changed. `TestNoScheduleNamesABaseThatIsDeleted` checks the answers |
 
-The three new tests fail without their fixes. [The journal](../../journal/33-no-tenant-can-hurt-another.md#later-a-third-search) has the fixes.
+The three new tests fail without their fixes. [The journal](../33-no-tenant-can-hurt-another.md#later-a-third-search) has the fixes.
 
 ## What still works
 These were run:
@@ -44,4 +44,4 @@ These follow from the code, and were not run:
 These were only read, and gave no idea that was worth a run: the visit that costs no gap, the first turn at a crowded address, the names that scripts look for, the bounds on open views and on render state,
 the mark of a damaged crawl, and collection by a follower. Batching in the bulkhead had been taken out again. Nothing was tried with several coordinators, or on S3.
 
-† This is [lost](../../journal/README.md#lost-commits). 6dab2e5 is the first later commit that exists.
+† This is [lost](../README.md#lost-commits). 6dab2e5 is the first later commit that exists.

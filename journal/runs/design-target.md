@@ -2,7 +2,7 @@
 
 `real-target` is the design target on the web of `real-day`: 1,000 workers, 10,000 crawls and 3,000 new ones a minute. It ran twice on separate VMs with Ceph, and a rack lost its power after 460 s.
 
-**The rate was reached, but neither audit was clean: some slow crawls missed their shares.** Starts and the leader's CPU missed their aims too. [The journal](../../journal/114-the-design-target-again.md) has the causes, as far as they are known.
+**The rate was reached, but neither audit was clean: some slow crawls missed their shares.** Starts and the leader's CPU missed their aims too. [The journal](../114-the-design-target-again.md) has the causes, as far as they are known.
 
 ## How it ran
     FLEET_DNS=1 CEPH_COPIES=1 CEPH_GRACE=20 CEPH_BYTES=$((20<<30)) lab/fleet.sh FLEET ME start
@@ -53,7 +53,7 @@ Each column is one run, which ended before the list was read, so nearly every pa
 | seeds read in a second; the holder's peak memory | 12,000; 388 MiB | 31,000; 829 MiB |
 | it had that rate again, after losing its holder | 20 s | 33 s |
 | other crawls' start at p50; p99; their stretch at p99 | not audited | 126 ms; 401 ms; 0.98 |
-| the audit, with 99 archives checked | | Nothing was lost or doubled. **One giant got 89.8% of its share, and [130 rests were too short](../../journal/65-short-rests.md)** |
+| the audit, with 99 archives checked | | Nothing was lost or doubled. **One giant got 89.8% of its share, and [130 rests were too short](../65-short-rests.md)** |
 
 The national crawl itself used about 2,000 slots of the 5,000 that it asked for. The audit did not judge its share.
 

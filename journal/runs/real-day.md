@@ -1,6 +1,6 @@
 # The real day
 
-Checked independently, from outside, on [a lab web like the real one](../../journal/28-a-lab-web-like-the-real-one.md). Each run had a VM of 8 cores, which carried the cluster, its store, the web and the clients.
+Checked independently, from outside, on [a lab web like the real one](../28-a-lab-web-like-the-real-one.md). Each run had a VM of 8 cores, which carried the cluster, its store, the web and the clients.
 
 **At e8421ce† every small crawl finished, and was complete. Stretch at p99 was 1.06 once warm, and 1.06 after the leader was killed.** The targets are 1.2 and 1.5.
 
@@ -44,7 +44,7 @@ The same command, on VMs of 8 cores. The last two ran at the same time, on separ
 | pages per CPU-second | 462 | 417 | 346 |
 | the audit | **fails** | **fails** | passes |
 
-Each failure is one URL that always answers 503, of which the site saw two tries and not three. [A connection that the site was closing](../../journal/19-the-http-client.md#telling-a-stale-connection-from-a-site-that-hangs-up) seems to have taken the other.
+Each failure is one URL that always answers 503, of which the site saw two tries and not three. [A connection that the site was closing](../19-the-http-client.md#telling-a-stale-connection-from-a-site-that-hangs-up) seems to have taken the other.
 
 ## 3,000 crawls a minute
 `lab run real-rush`, with the program of 81c2681†. This is less than the target asks: the crawls have 10 to 40 pages, arrive for 12 minutes, and a quarter of the archives were checked.
@@ -80,4 +80,4 @@ The weak server meets its target of 1.5 on average, and not at every moment. **T
 so the crawls of its first 100 s are slowed, and later ones are not. In `real-day`, where it has 4% of the crawls, its stretch at p99 is 1.03.
 After all nodes were killed it had 96 requests open at once, against 36 without the crash. That is within its width, but a site would notice it.
 
-† This is [lost](../../journal/README.md#lost-commits). 6dab2e5 is the first later commit that exists.
+† This is [lost](../README.md#lost-commits). 6dab2e5 is the first later commit that exists.

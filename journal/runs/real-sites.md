@@ -8,7 +8,7 @@ Everything ran on one machine of 32 cores whose load was between 25 and 230, so 
 - **With `max_pages`, the map had 10 of 13 pages whole** in the worst of twenty crawls. The last few pages lose their tiles, so a crawl of a dozen pages can miss nine in ten.
 - **On the wiki of 30 articles `auto` once cost 36% of `all`**, where the aim is a third. The other run gave 27%, and 200 articles give 8%.
 - **Hostile pages slow other crawls that need renders**, by taking their tenant's part of the browsers. Crawls without scripts notice nothing.
-- **One crawl of the wiki stopped at 83 URLs.** That later proved to be [a fault of the test site](../../journal/35-what-a-crawl-fetches.md#a-crawl-that-stopped-at-83-urls), whose home page did not link to its articles.
+- **One crawl of the wiki stopped at 83 URLs.** That later proved to be [a fault of the test site](../35-what-a-crawl-fetches.md#a-crawl-that-stopped-at-83-urls), whose home page did not link to its articles.
 
 ## Completeness
     scripts/sites.sh 30
@@ -54,7 +54,7 @@ A saved page is *whole* if the archive has all that Chromium asked for to show i
 | the maps, 150 | **9 of 31; 10 of 31** | 11 of 12; **10 of 13** |
 | 250 | **16 of 31; 20 of 31** | 18 of 20; 18 of 20 |
 
-[The journal](../../journal/35-what-a-crawl-fetches.md#embeds-first) has the causes. The manual is one saved page, so a limit leaves out some of its routes, with `not_rendered`.
+[The journal](../35-what-a-crawl-fetches.md#embeds-first) has the causes. The manual is one saved page, so a limit leaves out some of its routes, with `not_rendered`.
 
 ## Hostile pages, and faults
 One page tried to reach listeners on loopback by fetch, POST, WebSocket, EventSource, beacons, STUN, TURN, prefetch, preconnect, speculation rules, a worker and a pop-up. During its crawl they heard nothing.
@@ -110,4 +110,4 @@ MediaWiki's `Special:` traps were known only in queries, and made a fifth of the
 These are still left out: sitemaps and podcasts' enclosures on hosts that are out of scope, sitemaps whose elements have a prefix, JSON Feed, and the imports that follow a regular expression with a quotation mark straight after `)`.
 The last is rare, since all 546 scripts of over 20 KB in the sites' programs were read to their end.
 
-† This is [lost](../../journal/README.md#lost-commits). 6dab2e5 is the first later commit that exists.
+† This is [lost](../README.md#lost-commits). 6dab2e5 is the first later commit that exists.

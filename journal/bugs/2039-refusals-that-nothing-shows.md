@@ -1,0 +1,12 @@
+# 2039. Two refusals of a page without its seed's cookies are silent
+
+Status: open
+Still wrong: A page can be saved as its refusal, without a warning, if the site admits visitors by a cookie whose name begins with `_`, or answers a single page with 404 and starts no session for a `HEAD`.
+
+**Found by** an independent check of sessions.
+
+**Cause.** The first was not traced further than the name. In the second, the crawl's `HEAD` requests do not give it the session that the page needs, and one 404 looks like any missing page.
+
+**Fix.** None was attempted.
+
+**Test.** There is none yet.

@@ -1,0 +1,12 @@
+# 2040. A capture that may be another page's still counts as saved
+
+Status: open
+Still wrong: After `surplus_answer`, the doubted captures still replay. By reading, a watch counts them as saved. The warning is lost if the worker dies before its verdict.
+
+**Found by** the work on [surplus answers](../186-trust-no-proxy-or-connection.md).
+
+**Cause.** A saved record cannot be taken back. The doubt is a separate record, which only a retry reads.
+
+**Fix.** None was attempted.
+
+**Test.** There is none yet.
