@@ -1,7 +1,7 @@
 # 23. Hosts in trouble
 
 A request fails. Is the page bad, or is its host down? This file tells how a crawl decides that, how long it waits, and what the waiting costs.
-The rules as users see them are in [the manual](../docs/crawling.md#hosts-in-trouble). [47](47-a-head-as-the-control.md) has today's design.
+The rules as users see them are in [the manual](../docs/fetching.md#hosts-in-trouble). [47](47-a-head-as-the-control.md) has today's design.
 It is in the order of events. Several of the rules below were replaced in the end: see [the order of requests](#the-order-of-requests-in-place-of-rules-about-429).
 
 ## The problem, and how we knew

@@ -1,7 +1,7 @@
 # 65. Short rests
 
 One news article of real weight, with 79 URLs, took 80 s, because a second of rest followed every thumbnail. The site was idle 99% of the time, and stretch could not see it.
-The new rule is in [the manual](../docs/crawling.md#politeness). This file is about making the gate keep it.
+The new rule is in [the manual](../docs/fetching.md#politeness). This file is about making the gate keep it.
 
 The measure is a site whose pages take 50 ms and whose files take 10 ms, with 42 shared files and 36 images in each article. `lab run news-day` has sites like it.
 The machine was shared and overloaded, and the cluster had three cores.

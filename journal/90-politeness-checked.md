@@ -1,7 +1,7 @@
 # 90. The short rests, checked independently
 
 [The new politeness](65-short-rests.md) was checked independently, from outside. Model-written sites logged each request to real clusters (`fairshare up`, two workers), and a script held those logs to each sentence of
-[the rule](../docs/crawling.md#politeness), with 3 ms of tolerance. Each case ran once or twice, on a shared and overloaded machine, over loopback. So no real round trip was tried, nor the end of a refusal's ten minutes.
+[the rule](../docs/fetching.md#politeness), with 3 ms of tolerance. Each case ran once or twice, on a shared and overloaded machine, over loopback. So no real round trip was tried, nor the end of a refusal's ten minutes.
 
 | what was varied | result |
 |---|---|

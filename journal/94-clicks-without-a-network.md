@@ -1,6 +1,6 @@
 # 94. Click everything, and fetch only what proves to be content
 
-[The manual](../docs/crawling.md#pages-that-scripts-build) says what users get. The code is `clicks.go`, `tour.go` and `doubts.go` in `internal/renderer/browser`.
+[The manual](../docs/scripts.md) says what users get. The code is `clicks.go`, `tour.go` and `doubts.go` in `internal/renderer/browser`.
 
 ## The problem
 On five sites of the kinds that newsrooms run, 12 of a reader's 29 steps worked in replay. Seven failures needed a click, and none of those gave a warning. An election's tab even replayed another region's results.

@@ -52,14 +52,14 @@ func TestTheReferenceIsCurrent(t *testing.T) {
 }
 
 func TestTheManualExplainsEveryWarning(t *testing.T) {
-	page, _ := os.ReadFile("../../docs/crawling.md")
+	page, _ := os.ReadFile("../../docs/warnings.md")
 	codes, err := sourceWords("crawl", "WarningCode")
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, code := range codes {
-		if !strings.Contains(string(page), "`"+code+"`") {
-			t.Errorf("docs/crawling.md lacks the warning %s", code)
+		if !strings.Contains(string(page), "\n| `"+code+"` | ") {
+			t.Errorf("docs/warnings.md lacks a row for the warning %s", code)
 		}
 	}
 }

@@ -103,7 +103,7 @@ A page that scripts build costs 0.8 CPU-seconds, so each 1% of crawls that are o
 `go test ./internal/web/capture -bench Page/standard`, here and before dfa5397†. In 200 timed runs of each, the best were equal, the lower quartiles 2.9% apart and the medians 4.4%.
 
 ## Links and embeds
-A site of some sixty awkward cases was crawled against the sentences of [the manual](../../docs/crawling.md#links-and-embeds). These were missed, and are now found:
+A site of some sixty awkward cases was crawled against the sentences of [the manual](../../docs/links.md#links-and-embeds). These were missed, and are now found:
 sitemaps that are served as HTML, or as text under another name; lazy images in other `data-` attributes or on a `div`; and manifests with a hash in their name.
 MediaWiki's `Special:` traps were known only in queries, and made a fifth of the wiki's archive. A trap that alternates between two parameters got no warning.
 
