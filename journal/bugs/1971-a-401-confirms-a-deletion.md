@@ -8,8 +8,8 @@ Status: mended
 
 **Cause.** A call whose token is refused never reaches the code that waits for the store. The other three routes named too few topics.
 
-**Fix.** The refusal of a token or link waits like a read, and is a 503 if the store still lacks a change to any token. Those routes name the further topics.
+**Fix.** The refusal of a token or link waits like a read, and is a 503 if the store still lacks a change to any token. Those routes name the further topics. A download by link had a crawl's new name in its file name, and now has only the crawl's id until the store has the name.
 
-**Cost.** In such an outage a mistyped token gets 503 too, since a deleted token no longer names its tenant. Two traces of unconfirmed changes stay, because to hide them would hold up downloads and webhooks' lists: a crawl's new name in the file name of a download by link, and a webhook's count of `pending` events.
+**Cost.** In such an outage a mistyped token gets 503 too, since a deleted token no longer names its tenant. A webhook's count of `pending` events still includes those of unconfirmed changes. None of them is sent until the store has its change.
 
-**Test.** `TestATokenIsRefusedForGoodOnlyOnceTheStoreHasItsEnd`, `TestABlocksCountWaitsForTheDeletionOfACollection` and `TestAReadWaitsForTheChangesThatItShowsAndForNoOthers` in `internal/coordinator/server`.
+**Test.** `TestATokenIsRefusedForGoodOnlyOnceTheStoreHasItsEnd`, `TestADownloadDoesNotGetANameThatTheStoreLacks`, `TestABlocksCountWaitsForTheDeletionOfACollection` and `TestAReadWaitsForTheChangesThatItShowsAndForNoOthers` in `internal/coordinator/server`.

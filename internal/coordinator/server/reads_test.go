@@ -195,6 +195,24 @@ func TestABlocksCountWaitsForTheDeletionOfACollection(t *testing.T) {
 	})
 }
 
+func TestADownloadDoesNotGetANameThatTheStoreLacks(t *testing.T) {
+	simulateOutage(t, func(o *outage) {
+		path := "/v1/crawls/" + o.want(201, "library", "POST /v1/crawls", someCrawl)["id"].(string)
+		link := o.want(200, "library", "POST "+path+"/download-link", "")["url"].(string)
+		o.setStore(storetest.ErrInjected)
+		o.unconfirmed("library", "PATCH "+path, `{"name": "renamed"}`)
+		for _, confirmed := range []bool{false, true} {
+			w := httptest.NewRecorder()
+			o.api.ServeHTTP(w, httptest.NewRequestWithContext(o.ctx, "GET", link, nil))
+			if name := w.Header().Get("Content-Disposition"); w.Code != 200 || strings.Contains(name, "renamed") != confirmed {
+				t.Errorf("the store has the name: %v; the download gets %d and %s", confirmed, w.Code, name)
+			}
+			o.setStore(nil)
+			time.Sleep(2 * time.Second)
+		}
+	})
+}
+
 func TestALaterChangeOfATenantDoesNotHideThatOfItsLimits(t *testing.T) {
 	simulateOutage(t, func(o *outage) {
 		status := "GET /v1/crawls/" + o.want(201, "library", "POST /v1/crawls", someCrawl)["id"].(string)

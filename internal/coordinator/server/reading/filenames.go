@@ -8,6 +8,8 @@ import (
 	"unicode"
 
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
 
 // stemOf returns a download's name, without its extension. That is the crawl's id for a program. A person, who
@@ -17,7 +19,8 @@ func (s *Service) stemOf(r *http.Request, caller httpapi.Caller, id string) stri
 		return id
 	}
 	c, err := s.cfg.Owned.Crawl(r.Context(), caller, id)
-	if err != nil {
+	names := rules.Shown{Tenant: caller.Tenant, Subjects: []rules.Subject{{Topic: rules.TopicNames}}}
+	if err != nil || ledger.Ask(s.cfg.Ledger, (*rules.Backup).LastUnconfirmed, names).Revision != 0 { // A name is not worth waiting for the store.
 		return id
 	}
 	seed := cmp.Or(cmp.Or(c.Spec.Retry.Seeds...), cmp.Or(c.Spec.Seeds...))
