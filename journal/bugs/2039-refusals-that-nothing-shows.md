@@ -5,7 +5,7 @@ Still wrong: A page can be saved as its refusal, without a warning, if the site 
 
 **Found by** an independent check of sessions.
 
-**Cause.** The first was not traced further than the name. In the second, the crawl's `HEAD` requests do not give it the session that the page needs, and one 404 looks like any missing page.
+**Cause.** `cookies.MayHoldState` takes a name that begins with an underscore for a counter's or a bot filter's, unless it names a session. In the second, the crawl's `HEAD` requests do not give it the session that the page needs, and one 404 looks like any missing page.
 
 **Fix.** None was attempted.
 
