@@ -19,6 +19,6 @@ A descriptor of 100 bytes can name 10^18 tiles. A picture gets 10,000, in whole 
 
 A bound for each picture is not enough. A manifest could name 10,000 such pictures, and each tile could answer with another descriptor. So a descriptor hands an allowance to its files, in the detail by which a playlist hands down its variables. A manifest divides 200,000 tiles among its pictures, and a tile has an allowance of none. The holder keeps no count, so crashes change nothing.
 
-The bounds are for each descriptor, as those for films are. A site with endless pages can name endless descriptors, and only `max_pages` or a tenant's quota ends that.
+The bounds are for each descriptor, as those for films are. A site with endless pages can name endless descriptors, and only `max_pages` or a tenant's quota ended that. [191](191-ten-more-reports.md) adds a bound for each crawl.
 
 Of 200,000 tiles, a book of 600 pages gets 333 for each page. That is enough for 4,000 by 6,000 pixels in tiles of 512, and one level short in tiles of 256. These figures are computed.

@@ -17,7 +17,7 @@ func ReachOf(spec *crawl.Spec) *wire.Reach {
 	rules := &spec.Scope
 	r := &wire.Reach{
 		Kind: rules.Kind, Seeds: digestOf(spec.Seeds...) + digestOf(spec.SeedList), MaxDepth: math.MaxInt32, Embeds: rules.Embeds, OnlyNew: spec.OnlyNew != nil,
-		LinkedFiles: rules.LinkedFiles == crawl.FilesAnyHost && rules.Kind != crawl.ScopePage,
+		LinkedFiles: rules.TakesLinkedFiles(),
 	}
 	if r.Kind == crawl.ScopePrefix && !slices.ContainsFunc(spec.Seeds, func(seed string) bool { return strings.Count(seed, "/") > len("///") }) {
 		r.Kind = crawl.ScopeHost

@@ -89,6 +89,8 @@ const (
 	FailDomainPages Skip = "max_pages_per_domain"
 	FailDomainBytes Skip = "max_bytes_per_domain"
 	FailLinkedFiles Skip = "max_linked_files"
+	// SkipTiles is for the tiles that any limit has stopped.
+	SkipTiles Skip = "tiles_limit"
 )
 
 // Links that were in the frontier when the whole crawl reached a limit, which is also its reason for

@@ -9,6 +9,7 @@ package crawl
 import (
 	"strings"
 
+	"github.com/harborlight/fairshare/internal/crawl/expiry"
 	"github.com/harborlight/fairshare/internal/crawl/urlwords"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
@@ -56,6 +57,11 @@ func DepthOf(path string) uint32 {
 	return uint32(strings.Count(path, string(HopLink)) + strings.Count(path, string(HopFile)))
 }
 
+// TakesLinkedFiles reports whether the crawl fetches any.
+func (r ScopeRules) TakesLinkedFiles() bool {
+	return r.LinkedFiles == FilesAnyHost && r.Kind != ScopePage
+}
+
 // FollowsLinksOf reports whether the kind and max_depth let any link of a page be followed.
 func (r ScopeRules) FollowsLinksOf(page Entry) bool {
 	return r.Kind != ScopePage && (r.MaxDepth == nil || int64(page.Depth) < int64(*r.MaxDepth))
@@ -72,7 +78,18 @@ func (s *Scope) isFileLink(from Entry, link Link) bool {
 	if s.rules.Kind == ScopePage || from.embeds(link.Hop) || !s.IsOwnPage(from) {
 		return false
 	}
-	return link.Details.Get(CalledFile) != "" || urlwords.LooksLikeFile(link.URL) || link.Hop == HopRedirect && urlwords.LooksLikeFile([]byte(from.URL))
+	_, expires := expiry.Of(link.URL) // Stores sign the links to their files, each with parameters of its own.
+	return expires || link.Details.Get(CalledFile) != "" || link.Details.Get(Media) != "" ||
+		urlwords.LooksLikeFile(link.URL) || link.Hop == HopRedirect && urlwords.LooksLikeFile([]byte(from.URL))
+}
+
+// Around returns a beginning such that the URLs which share it lie in the scope if the page does.
+func (s *Scope) Around(page string) string {
+	if s.rules.Kind != ScopePrefix {
+		return weburl.Origin(page)
+	}
+	path, _, _ := strings.Cut(page, "?")
+	return path[:strings.LastIndexByte(path, '/')+1]
 }
 
 // IsOwnPage reports whether a URL is one of the crawl's pages, or an embed that lies in the scope or at its page's host.

@@ -50,6 +50,7 @@ const (
 	WarnFileIsPage       WarningCode = "linked_file_is_page"
 	WarnExpired          WarningCode = "link_expired"
 	WarnTiles            WarningCode = "tiles_left_out"
+	WarnTilesLimit       WarningCode = "tiles_limit_reached"
 	WarnScheme           WarningCode = "unsupported_scheme"
 	WarnBacklogFull      WarningCode = "backlog_full"
 	WarnStillExcluded    WarningCode = "excluded_for_good"
@@ -169,7 +170,7 @@ func (c WarningCode) Advice() string {
 		return "These files lie outside the scope, and were left out because the crawl had reached max_linked_files. " +
 			"The report lists their hosts. If you need the files, crawl again with a higher limit."
 	case WarnFileIsPage:
-		return "These links are named like files, but their sites answered with pages, such as previews. Each page is saved without its pictures and its links. " +
+		return "These links seemed to lead to files, but their sites answered with pages, such as previews. Each page is saved without its pictures and its links. " +
 			"If the file lies behind such a page, give the page as a seed, with max_depth set to 1."
 	case WarnExpired:
 		return "These links state a time at which they expire, and their sites refused them. Retry the crawl, which asks for their pages again to get fresh links. " +
@@ -177,6 +178,9 @@ func (c WarningCode) Advice() string {
 	case WarnTiles:
 		return "These files or pages describe pictures with more tiles than a crawl takes, so the pictures lack their largest sizes. Or they are IIIF manifests that are broken or have over 10,000 pictures. " +
 			"The pictures of one manifest share 200,000 tiles. To get up to 10,000 tiles for a picture, give its own descriptor, such as its info.json, as a seed. Nothing gets more than that."
+	case WarnTilesLimit:
+		return "Pictures that are served in tiles lack these tiles, because the crawl had reached a limit. If it has a limit on bytes or seconds, crawl again with a higher one. " +
+			"A crawl also takes at most 1,000,000 tiles, or 100 times max_linked_files if that is more. A crawl or schedule from before format 12 takes no tiles until you set scope.linked_files."
 	case WarnScheme:
 		return "Pages link to files by ftp or another scheme that the crawler does not speak. The example is a page that has such links, and the report lists their hosts. " +
 			"No setting fetches them. If a host offers the same files by https, give those addresses as seeds."

@@ -135,6 +135,7 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 		Outside:       cloneEach(p.counts.Outside),
 		LeftOut:       cloneEach(p.counts.LeftOut),
 		LinkedFiles:   p.files.settled,
+		Tiles:         int64(p.tiles),
 		CountsLate:    c.frontier.Uncounted || discovered < p.listedURLs(),
 		Needs:         p.counts.Needs,
 		Shallower:     p.shallowerWays(),

@@ -5,6 +5,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/leftout"
+	"github.com/harborlight/fairshare/internal/crawl/urlwords"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -17,19 +18,32 @@ type linkedFiles struct {
 	open    map[uint64]bool // those that have a place and no outcome yet, by the digests of their URLs
 }
 
-func needsPlace(e crawl.Entry) bool { return strings.HasSuffix(e.Path, string(crawl.HopFile)) }
-
-// admit reports whether a URL may be asked for. It gives a linked file a place, if it has none and one is left.
-func (f *linkedFiles) admit(e crawl.Entry, limits crawl.Limits, seeds int, lists []*wire.SeedListRef) bool {
-	if !needsPlace(e) || f.open[digest(e.URL)] {
+// needsPlace is true of linked files. If the user has set the limit, it is also true of a file outside the scope to which a
+// page redirects. The default does not stop those, since each costs a link in scope, and crawls have always fetched them.
+func needsPlace(e crawl.Entry, spec *crawl.Spec) bool {
+	if strings.HasSuffix(e.Path, string(crawl.HopFile)) {
 		return true
 	}
-	allSeeds := int64(seeds)
-	if len(lists) > 0 {
-		last := lists[len(lists)-1]
-		allSeeds = last.First + last.Seeds
+	isTargetOutside := strings.HasSuffix(e.Path, string(crawl.HopEmbed)) && e.Details.Get(crawl.Chain) != "" && len(chainOf(e).Earlier) > 0
+	return isTargetOutside && spec.Limits.MaxLinkedFiles != nil && spec.Scope.TakesLinkedFiles() &&
+		(urlwords.LooksLikeFile([]byte(e.URL)) || urlwords.LooksLikeFile([]byte(e.Via)))
+}
+
+// countSeeds returns how many seeds a crawl has, given the number in its spec.
+func countSeeds(inSpec int, lists []*wire.SeedListRef) int64 {
+	if len(lists) == 0 {
+		return int64(inSpec)
 	}
-	if f.settled+int64(len(f.open)) >= limits.LinkedFiles(allSeeds) {
+	last := lists[len(lists)-1]
+	return last.First + last.Seeds
+}
+
+// admit reports whether a URL may be asked for. It gives a linked file a place, if it has none and one is left.
+func (f *linkedFiles) admit(e crawl.Entry, spec *crawl.Spec, lists []*wire.SeedListRef) bool {
+	if !needsPlace(e, spec) || f.open[digest(e.URL)] {
+		return true
+	}
+	if f.settled+int64(len(f.open)) >= spec.Limits.LinkedFiles(countSeeds(len(spec.Seeds), lists)) {
 		return false
 	}
 	if f.open == nil {
@@ -47,17 +61,17 @@ func (f *linkedFiles) settle(e crawl.Entry) {
 	}
 }
 
-// dropFile gives up a file beyond max_linked_files. It leaves no record, since there may be millions.
-func (p *Partition) dropFile(t *task) {
+// dropFile gives up a linked file or a tile that lies beyond a limit. It leaves no record, since there may be millions.
+func (p *Partition) dropFile(t *task, why crawl.Skip, warning crawl.WarningCode) {
 	p.settle(t)
 	p.exemptAsEmbed(t.item.Entry)
 	p.backlog.notes.dropLink(t.item.Entry, p.spec.Collection != "")
 	p.backlog.rounds.close(t.host.name)
 	p.counts.Failed++
-	p.counts.Skips[string(crawl.FailLinkedFiles)]++
-	p.warn(crawl.WarnFilesLimit, 1, t.item.URL)
+	p.counts.Skips[string(why)]++
+	p.warn(warning, 1, t.item.URL)
 	var file leftout.Tally
-	file.Count([]byte(t.host.name), string(crawl.FailLinkedFiles), 1)
+	file.Count([]byte(t.host.name), string(why), 1)
 	p.noteLeftOut(file, "")
 }
 

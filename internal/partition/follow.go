@@ -48,7 +48,9 @@ func (p *Partition) leftOut(e crawl.Entry, skips map[string]int64) reread.LeftOu
 
 // addLinks returns how many of a page's links are new, or may be.
 func (p *Partition) addLinks(from crawl.Entry, links crawl.Links) int64 {
+	links, tiles := p.fitTiles(from, links)
 	added := p.frontier.Add(from, p.vetLinks(from, links))
+	p.tiles += tileCount(min(tiles, added))
 	if from.IsSeed() {
 		p.rereads.Fill() // A target that is queued already should be fetched as the seed that it is.
 	}

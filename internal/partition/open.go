@@ -41,6 +41,7 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 	p.countSkips(position.GetSkips())
 	p.counts.Warnings, p.counts.Outside = cloneEach(position.GetWarnings()), cloneEach(position.GetOutside())
 	p.counts.LeftOut, p.files.settled = cloneEach(position.GetLeftOut()), position.GetLinkedFiles()
+	p.tiles = tileCount(position.GetTiles())
 	p.counts.NoSeedSaved = position.GetNoSeedSaved() || position.GetSaved() == 0
 	stored, err := pack.ReadLog(ctx, cfg.Store, position)
 	if err != nil {

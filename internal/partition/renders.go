@@ -49,6 +49,8 @@ func (p *renderedCrawl) Progress() rendering.Progress {
 		Stopping:  !p.stopBy.IsZero(),
 		InOutage:  p.inOutage(),
 		AtLimit:   p.limits.reached != "",
+
+		DroppedTiles: p.counts.Skips[string(crawl.SkipTiles)] > 0,
 	}
 }
 

@@ -166,6 +166,7 @@ func (p *Partition) applyReading(e crawl.Entry, why frontier.Reason, result *wir
 	}
 	p.takeFromCollection(result)
 	from, links := p.judgeAgain(e.InCharset(result.Charset), result)
+	links, _, _ = p.tiles.fit(links, p.maxTiles()) // The first reading has counted them.
 	p.frontier.AddAgain(from, p.vetLinks(e, links))
 	p.noteUnfollowed(e, result)
 	if e.IsPassed() {

@@ -612,6 +612,7 @@ type Position struct {
 	Outside       []*OutsideHost    `protobuf:"bytes,70,rep,name=outside,proto3" json:"outside,omitempty"`
 	LeftOut       []*LeftOut        `protobuf:"bytes,177,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`              // see package leftout
 	LinkedFiles   int64             `protobuf:"varint,178,opt,name=linked_files,json=linkedFiles,proto3" json:"linked_files,omitempty"` // that count against max_linked_files
+	Tiles         int64             `protobuf:"varint,191,opt,name=tiles,proto3" json:"tiles,omitempty"`                                // that have been queued
 	CountsLate    bool              `protobuf:"varint,71,opt,name=counts_late,json=countsLate,proto3" json:"counts_late,omitempty"`     // it may have links that are not counted in discovered
 	Needs         []*Need           `protobuf:"bytes,120,rep,name=needs,proto3" json:"needs,omitempty"`                                 // archive.Needs
 	Mends         bool              `protobuf:"varint,121,opt,name=mends,proto3" json:"mends,omitempty"`                                // some of its embeds may belong to pages of earlier crawls
@@ -812,6 +813,13 @@ func (x *Position) GetLeftOut() []*LeftOut {
 func (x *Position) GetLinkedFiles() int64 {
 	if x != nil {
 		return x.LinkedFiles
+	}
+	return 0
+}
+
+func (x *Position) GetTiles() int64 {
+	if x != nil {
+		return x.Tiles
 	}
 	return 0
 }
@@ -4258,7 +4266,7 @@ const file_head_proto_rawDesc = "" +
 	"\x05saved\x18\x05 \x01(\x03R\x05saved\x12\x16\n" +
 	"\x06streak\x18\x06 \x01(\x05R\x06streak\x12\x19\n" +
 	"\btrial_ns\x18\a \x01(\x03R\atrialNs\x12\x16\n" +
-	"\x06trials\x18\b \x01(\x05R\x06trials\"\xd8\n" +
+	"\x06trials\x18\b \x01(\x05R\x06trials\"\xef\n" +
 	"\n" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12\x14\n" +
@@ -4288,7 +4296,8 @@ const file_head_proto_rawDesc = "" +
 	"entryBytes\x120\n" +
 	"\aoutside\x18F \x03(\v2\x16.fairshare.OutsideHostR\aoutside\x12.\n" +
 	"\bleft_out\x18\xb1\x01 \x03(\v2\x12.fairshare.LeftOutR\aleftOut\x12\"\n" +
-	"\flinked_files\x18\xb2\x01 \x01(\x03R\vlinkedFiles\x12\x1f\n" +
+	"\flinked_files\x18\xb2\x01 \x01(\x03R\vlinkedFiles\x12\x15\n" +
+	"\x05tiles\x18\xbf\x01 \x01(\x03R\x05tiles\x12\x1f\n" +
 	"\vcounts_late\x18G \x01(\bR\n" +
 	"countsLate\x12%\n" +
 	"\x05needs\x18x \x03(\v2\x0f.fairshare.NeedR\x05needs\x12\x14\n" +

@@ -17,6 +17,7 @@ func TestContractOfFiles(t *testing.T) {
 		"linked files": linkedFiles, "linked files and a seed list": linkedFilesOfAList, "files in scope only": filesInScopeOnly,
 		"the limit of linked files": limitOfLinkedFiles, "a file that is a page": fileThatIsAPage, "a retried file": retriedFile, "ftp": ftpLinks,
 		"links that have expired": expiredLinks, "pictures in tiles": picturesInTiles, "the files of a watch": filesOfAWatch,
+		"files without an ending": filesWithoutAnEnding, "redirects to files": redirectsToFiles, "tiles beyond a limit": tilesBeyondALimit,
 	})
 }
 
@@ -230,4 +231,39 @@ func filesOfAWatch(u user) {
 		u.submit(seed, hasty, `"collection": "files", "only_new": {}, "scope": {"linked_files": "`+setting+`"}`).until("finished")
 	}
 	same(u.T, "requests for the file", len(u.web.requests("attic.test", "/1.pdf")), 1)
+}
+
+func filesWithoutAnEnding(u user) {
+	const host, store = "folder.test", "http://keeper.test"
+	const id, preview = store + "/9b1deb4d-3b7d-4bad-9bdd-2b0d7b3dcb6d", store + "/file/d/1m8/view"
+	signed := fmt.Sprint(store, "/o/1?token=x&exp=", time.Now().Add(time.Hour).Unix())
+	u.web.site("keeper.test", routes{"/file/d/1m8/view": html("<p>A preview"), "*": typed("image/png", "picture")})
+	seed := u.web.site(host, routes{
+		"/part/":     html(`<a href=/get/1 download></a> <a href=/about>About</a> <a href=feed></a> <a href="` + signed + `"></a> <a href=` + id + `></a> <a href=` + preview + `></a>`),
+		"/part/feed": typed("application/rss+xml", `<rss><itunes:image href="`+store+`/art"/><link>`+store+`/home</link></rss>`),
+	})
+	j := u.submit(seed+"part/", hasty, unrendered, `"scope": {"kind": "prefix"}`)
+	j.finishes(host, "/part/ /part/feed /get/1 "+store+"/art "+id+" "+signed+" "+preview, 0)
+	j.get("").has(u.T, "warnings.0.code", "linked_file_is_page", "warnings.0.example", preview)
+}
+
+func redirectsToFiles(u user) {
+	const host = "handout.test"
+	u.web.site("depot.test", routes{"*": typed("application/zip", "PK")})
+	seed := u.web.site(host, routes{"/": linksTo("/1 /2"), "/1": redirect("http://depot.test/1.zip"), "/2": redirect("http://depot.test/2.zip")})
+	cut := u.submit(seed, hasty, `"limits": {"max_linked_files": 1}`)
+	cut.until("finished").has(u.T, "progress.saved", 4, "warnings.#", 1, "warnings.0.code", "linked_files_limit_reached", "warnings.0.count", 1)
+	u.submit(seed, hasty, `"limits": {"max_linked_files": 2}`).finishes(host, "/ /1 /2 "+numbered("http://depot.test/%d.zip", 2), 0)
+}
+
+func tilesBeyondALimit(u user) {
+	const host = "atlas.test"
+	seed := u.web.site(host, routes{
+		"/":        html(`<div data-zoom=/map.dzi>` + numbered("%d", 20_000)),
+		"/map.dzi": typed("text/xml", `<Image TileSize="254" Format="png"><Size Width="2" Height="2"/></Image>`),
+	})
+	cut := u.submit(seed, hasty, unrendered, `"limits": {"max_bytes": 10000}`)
+	cut.until("finished").has(u.T, "progress.saved", 2, "progress.failed", 2, "reason", "max_bytes")
+	cut.warns(map[string]string{"tiles_limit_reached": "2 http://atlas.test/map_files/0/0_0.png"})
+	u.submit(seed, hasty, unrendered, `"limits": {"max_bytes": 1000000}`).finishes(host, "/ /map.dzi /map_files/0/0_0.png /map_files/1/0_0.png", 0)
 }

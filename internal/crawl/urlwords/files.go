@@ -13,10 +13,10 @@ import (
 // Lists of words, each between spaces.
 const (
 	fileEndings = " pdf doc docx docm dot dotx rtf odt ods odp odg ott wpd wps pages numbers key xls xlsx xlsm xlsb csv tsv ppt pptx pps ppsx pub vsd vsdx txt epub mobi azw3 djvu ps eps xps tex" +
-		" kml kmz gpx geojson dwg dxf ics zip gz tgz bz2 xz 7z rar tar" +
+		" kml kmz gpx geojson dwg dxf glb gltf stl parquet sav dta ics zip gz tgz bz2 xz 7z rar tar" +
 		" jpg jpeg jfif jp2 jxl png gif webp avif heic heif svg bmp tif tiff psd dng" +
 		" mp3 m4a m4b aac wav wma ogg oga opus flac aif aiff mid midi ra" +
-		" mp4 m4v mov avi wmv mpg mpeg webm ogv mkv flv f4v 3gp swf rm m3u8 mpd vtt srt "
+		" mp4 m4v mov avi wmv mpg mpeg webm ogv mkv flv f4v 3gp swf rm m3u m3u8 mpd pls ram vtt srt "
 	pageEndings = " html htm shtml xhtml "
 	// fileWords are folders and programs that hand files out.
 	fileWords = " download downloads dl downloadfile filedownload getfile file files attachment attachments bitstream bitstreams blobs uploads pdf "
@@ -63,7 +63,7 @@ func HasFileEnding(url []byte) bool {
 }
 
 // LooksLikeFile reports whether a normalised URL seems to lead to a document, a picture, a sound or a film.
-// Beside those with the ending of one, it knows signed links, buckets, and programs that hand files out.
+// Beside those with the ending of one, it knows signed links, buckets, ids, and programs that hand files out.
 func LooksLikeFile(url []byte) bool {
 	host, _, path := weburl.Split(url)
 	_, query, _ := bytes.Cut(url, []byte("?"))
@@ -72,7 +72,7 @@ func LooksLikeFile(url []byte) bool {
 		return true
 	case isAmong(endingOf(name), pageEndings), bytes.Contains(name, []byte("sitemap")):
 		return false
-	case len(name) > 0 && isFileHost(host), queryNamesFile(query):
+	case len(name) > 0 && isFileHost(host), queryNamesFile(query), endsInID(path):
 		return true
 	}
 	if len(query) == 0 && bytes.Count(bytes.TrimSuffix(path, []byte("/")), []byte("/")) < 2 { // A site's /download is a page about its downloads.
@@ -84,6 +84,13 @@ func LooksLikeFile(url []byte) bool {
 		}
 	}
 	return false
+}
+
+// endsInID reports whether the last part of a path is a UUID or a digest. Stores name files so, where pages have names for people to read.
+func endsInID(path []byte) bool {
+	path = bytes.TrimSuffix(path, []byte("/"))
+	name := path[bytes.LastIndexByte(path, '/')+1:]
+	return len(name) >= 24 && len(bytes.TrimLeft(name, "0123456789abcdefABCDEF-")) == 0
 }
 
 func isFileHost(host []byte) bool {

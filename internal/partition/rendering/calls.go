@@ -171,11 +171,15 @@ func (q *Queue) Rendered(now time.Time, job *wire.RenderJob, reply *wire.RenderR
 		return
 	}
 	page := proto.CloneOf(reply.Page)
+	foundBefore := q.found
 	q.addFinds(page, reply)
+	// A limit drops tiles without a record, so only the holder can tell that what the page still misses will never come.
+	progress := q.crawl.Progress()
+	isInVain := progress.DroppedTiles && progress.Exhausted && progress.Settled == o.needs && q.found == foundBefore && page.Rounds > o.Rounds
 	if page.Rounds > o.Rounds {
 		o.since = now
 	}
-	if reply.Missing > 0 {
+	if reply.Missing > 0 && !isInVain {
 		if proto.Equal(page, o.RenderPage) {
 			page = o.RenderPage // or there would be two copies
 		} else {
@@ -186,7 +190,7 @@ func (q *Queue) Rendered(now time.Time, job *wire.RenderJob, reply *wire.RenderR
 		*o = openPage{RenderPage: page, since: o.since, aside: o.aside, expected: o.needs + int64(reply.Missing), notBefore: now.Add(now.Sub(o.since) / 2)}
 		return
 	}
-	if reply.Incomplete {
+	if reply.Incomplete || reply.Missing > 0 {
 		q.crawl.Warn(crawl.WarnRenderIncomplete, 1, Address(page))
 	}
 	if reply.Withheld {

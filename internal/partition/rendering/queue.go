@@ -68,6 +68,8 @@ type Progress struct {
 	Stopping  bool  // the partition is about to leave its holder
 	InOutage  bool  // the cluster lacks something else than renderers
 	AtLimit   bool  // it has reached a limit, and takes no further page
+
+	DroppedTiles bool // a limit has stopped some
 }
 
 // A Prospect is what the partition can tell of a URL that is not known to be in the archive.

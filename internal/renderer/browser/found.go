@@ -56,7 +56,7 @@ func (r *requests) search(ctx context.Context, documents []*document, selectors 
 			}
 			if !doc.foreign {
 				sketcher.Link(url, hop)
-				if hop == crawl.HopLink && len(r.linked) < MaxLinks && string(weburl.HostBytes(url)) != weburl.Host(base) && finder.CallsItFile(url) {
+				if hop == crawl.HopLink && len(r.linked) < MaxLinks && finder.CallsItFile(url) {
 					if r.found.CalledFiles == nil {
 						r.found.CalledFiles = map[string]bool{}
 					}

@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/crawl/urlwords"
 	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/web/links"
 )
@@ -18,10 +17,10 @@ func leafHasParts(doc links.Document) bool {
 	return links.IsManifest(doc.Body) || !saysHTML(doc) && !links.IsPDF(doc.URL, doc.ContentType)
 }
 
-// warningsOfLeaf tells of a URL that is named like a file, and serves a page. That is often a preview, behind which the file lies.
+// warningsOfLeaf tells of a URL that was taken for a file, and serves a page. That is often a preview, behind which the file lies.
 func warningsOfLeaf(x *fetch.Exchange, doc links.Document) []crawl.WarningCode {
 	isPage := saysHTML(doc) && bytes.HasPrefix(bytes.TrimLeft(doc.Body, "\uFEFF \t\r\n"), []byte("<")) // Some programs call any file HTML.
-	if x.Status/100 == 2 && isPage && urlwords.HasFileEnding([]byte(x.URL)) {
+	if x.Status/100 == 2 && isPage {
 		return []crawl.WarningCode{crawl.WarnFileIsPage}
 	}
 	return nil

@@ -10,7 +10,6 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/archive/warc"
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/web/links"
 	"github.com/harborlight/fairshare/internal/web/novelty"
@@ -22,7 +21,7 @@ func (s *searcher) find(doc links.Document, scope *crawl.Scope) links.Summary {
 		s.sketcher.Begin(doc.URL)
 		doc.Reader = &s.sketcher
 	}
-	label, isLeaf, origin := s.finder.Label, scope.IsLeaf(s.from), weburl.Origin(doc.URL)
+	label, isLeaf, inside := s.finder.Label, scope.IsLeaf(s.from), scope.Around(doc.URL)
 	if scope.IsOwnPage(s.from) {
 		doc.Unsupported = s.found.refuseScheme
 	}
@@ -31,6 +30,8 @@ func (s *searcher) find(doc links.Document, scope *crawl.Scope) links.Summary {
 			s.sketchLink(url, hop)
 		}
 		switch {
+		case hop != crawl.HopLink && s.finder.IsTile():
+			s.addWith(url, hop, crawl.DetailsOfTile)
 		case hop != crawl.HopLink:
 			s.add(url, hop)
 		case isLeaf:
@@ -43,7 +44,7 @@ func (s *searcher) find(doc links.Document, scope *crawl.Scope) links.Summary {
 			if s.finder.IsMedia() {
 				details = details.With(crawl.Media, "1")
 			}
-			if crawl.SharedPrefix(url, origin) < len(origin) && s.finder.CallsItFile(url) { // Asking about every link would cost too much.
+			if crawl.SharedPrefix(url, inside) < len(inside) && s.finder.CallsItFile(url) { // Asking about every link would cost too much.
 				details = details.With(crawl.CalledFile, "1")
 			}
 			s.addWith(url, hop, details)

@@ -25,6 +25,7 @@ const (
 	formatJSONFeed
 	formatFilm
 	formatTiles
+	formatPlaylist // of whole sounds or films, unless it turns out to be one of HLS
 	formatPDF
 	formatXSLT // known only by its root element
 )
@@ -114,6 +115,8 @@ func formatOf(url, contentType string) format {
 	case "application/vnd.apple.mpegurl", "application/x-mpegurl", "application/mpegurl", "application/vnd.apple.mpegurl.audio", "video/x-mpegurl", "video/mpegurl",
 		"audio/mpegurl", "audio/x-mpegurl", "application/dash+xml", "video/vnd.mpeg.dash.mpd":
 		return formatFilm
+	case "audio/x-scpls", "audio/scpls":
+		return formatPlaylist
 	case tilesType:
 		return formatTiles
 	case "application/pdf", "application/x-pdf":
@@ -164,6 +167,8 @@ func formatOfName(url string) format {
 		return formatPDF
 	case extension == ".m3u8", extension == ".m3u", extension == ".mpd":
 		return formatFilm
+	case extension == ".pls", extension == ".ram":
+		return formatPlaylist
 	case extension == ".xml", extension == ".dzi", extension == ".xsl", extension == ".rss", extension == ".atom", extension == ".txt", strings.HasSuffix(name, ".xml.gz"), strings.Contains(name, "sitemap"):
 		return formatFeed
 	}

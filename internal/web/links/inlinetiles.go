@@ -87,7 +87,7 @@ func (f *Finder) listInlineTiles(object []byte) {
 	}
 	found := tiles.ListObject(tiles.Descriptor{URL: f.base, Body: object, Proceed: f.proceed, Found: func(url []byte, hop crawl.Hop) {
 		f.inlineTiles++
-		f.emit(url, hop)
+		f.emitTile(url, hop)
 	}}, maxPageTiles-f.inlineTiles)
 	f.summary.TooManyTiles = f.summary.TooManyTiles || found.CutShort
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/web/film"
 )
 
 // MaxBytes is how much of a document is searched, unless stream.go reads it piece by piece.
@@ -101,6 +102,7 @@ type Finder struct {
 	anchor      span // the href of the link that is being yielded
 	preview     bool // see IsPreview
 	media       bool // see IsMedia
+	tile        bool // see IsTile
 	menu        menu
 	nofollow    bool
 	summary     Summary // what is known of it so far
@@ -183,8 +185,12 @@ func (f *Finder) findInText(body []byte, format format) {
 		f.findInManifest(body)
 	case formatJSONFeed:
 		f.findInJSONFeed(body, true)
-	case formatFilm:
-		f.findInFilm(body)
+	case formatFilm, formatPlaylist:
+		if film.IsManifest(body[:min(len(body), startBytes)]) || bytes.HasPrefix(trimSpace(body), []byte("<")) {
+			f.findInFilm(body)
+		} else {
+			f.findInPlaylist(body)
+		}
 	case formatTiles:
 		f.findInTiles(body)
 	case formatHTML, formatXHTML:
@@ -193,6 +199,8 @@ func (f *Finder) findInText(body []byte, format format) {
 		switch start := trimSpace(body); {
 		case format != formatFeed && looksLikeCSS(start):
 			f.findInSheet(body)
+		case format == formatFeed && isBucketListing(start):
+			f.findInBucketListing(start)
 		case format == formatPlain && !isFeed(start[:min(len(start), startBytes)]):
 		case bytes.HasPrefix(start, []byte("<")):
 			f.findInMarkup(body, format)
@@ -361,6 +369,7 @@ func (f *Finder) report(ref []byte, hop crawl.Hop) {
 	}
 	if url, ok := f.resolver.Resolve(f.charset.encodeQuery(ref)); ok {
 		f.emit(url, hop)
+		f.reportViewedFile(url)
 	} else if host := UnsupportedHost(ref); host != nil && f.doc.Unsupported != nil {
 		f.doc.Unsupported(host)
 	}

@@ -59,10 +59,13 @@ func (l *lister) listXML(body []byte) {
 		deepZoom
 		zoomify
 	}
-	decoder := xml.NewDecoder(bytes.NewReader(body))
-	decoder.Strict = false
-	decoder.CharsetReader = func(_ string, text io.Reader) (io.Reader, error) { return text, nil } // All that matters is ASCII.
-	if !l.Proceed(len(body)) || decoder.Decode(&d) != nil && d.XMLName.Local == "" {
+	decode := func(into any) error {
+		decoder := xml.NewDecoder(bytes.NewReader(body))
+		decoder.Strict = false
+		decoder.CharsetReader = func(_ string, text io.Reader) (io.Reader, error) { return text, nil } // All that matters is ASCII.
+		return decoder.Decode(into)
+	}
+	if !l.Proceed(len(body)) || decode(&d) != nil && d.XMLName.Local == "" {
 		return
 	}
 	switch d.XMLName.Local {
@@ -72,5 +75,9 @@ func (l *lister) listXML(body []byte) {
 		l.listDeepZoom(d.deepZoom)
 	case "IMAGE_PROPERTIES":
 		l.listZoomify(d.zoomify, "")
+	case "krpano":
+		var tour tourElement
+		l.summary.CutShort = decode(&tour) != nil
+		l.listTour(tour)
 	}
 }

@@ -1,5 +1,5 @@
 // Package tiles lists the files of a picture that is served in tiles, from its descriptor: IIIF's info.json (Image API 1 to 3),
-// a Deep Zoom file, or Zoomify's ImageProperties.xml. It also lists the pictures of a IIIF manifest (Presentation API 1 to 3).
+// a Deep Zoom file, Zoomify's ImageProperties.xml, or a tour of krpano. It also lists the pictures of a IIIF manifest (Presentation API 1 to 3).
 //
 // A viewer loads only the tiles that its reader zooms to, so a browser alone would save no picture at a size that can be read.
 // This package lists every level, from the smallest up, and stops before the first level that would pass a bound.
@@ -49,7 +49,7 @@ type Summary struct {
 
 const allowancePrefix = "tiles="
 
-var xmlStart = regexp.MustCompile(`^(?s:\s|<\?.*?\?>|<!--.*?-->)*<(IMAGE_PROPERTIES\s|(\w+:)?Image\s[^>]*(?i:deepzoom|TileSize)|info\s[^>]*iiif)`)
+var xmlStart = regexp.MustCompile(`^(?s:\s|<\?.*?\?>|<!--.*?-->)*<(IMAGE_PROPERTIES\s|(\w+:)?Image\s[^>]*(?i:deepzoom|TileSize)|info\s[^>]*iiif|krpano[\s>])`)
 
 // IsDescriptor goes by the first bytes of a document.
 func IsDescriptor(start []byte) bool {
@@ -58,7 +58,7 @@ func IsDescriptor(start []byte) bool {
 	case bytes.HasPrefix(start, []byte("{")):
 		return has("iiif.io") || has("image-api") || has("shared-canvas.org") || has("deepzoom") || has(`"tile_width"`)
 	case bytes.HasPrefix(start, []byte("<")) && !bytes.HasPrefix(start, []byte("<!D")) && !bytes.HasPrefix(start, []byte("<!d")):
-		return (has("IMAGE_PROPERTIES") || has("TileSize") || has("image-api")) && xmlStart.Match(start)
+		return (has("IMAGE_PROPERTIES") || has("TileSize") || has("image-api") || has("<krpano")) && xmlStart.Match(start)
 	}
 	return false
 }
