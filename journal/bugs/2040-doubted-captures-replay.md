@@ -1,11 +1,11 @@
-# 2040. A capture that may be another page's still counts as saved
+# 2040. A capture that may be another page's still replays
 
 Status: open
-Still wrong: After `surplus_answer`, the doubted captures still replay. By reading, a watch counts them as saved. The warning is lost if the worker dies before its verdict.
+Still wrong: After `surplus_answer`, the doubted captures still replay. The warning is lost if the worker dies before its verdict.
 
 **Found by** the work on [surplus answers](../186-trust-no-proxy-or-connection.md).
 
-**Cause.** A saved record cannot be taken back. The doubt is a separate record, which only a retry reads.
+**Cause.** A saved record cannot be taken back. The doubt is a separate record, which retries and backlogs read, but replay does not.
 
 **Fix.** None was attempted.
 
