@@ -213,6 +213,34 @@ func TestADownloadDoesNotGetANameThatTheStoreLacks(t *testing.T) {
 	})
 }
 
+func TestAReadThatHasWaitedForACancelHasTheFinalCounts(t *testing.T) {
+	for _, delay := range []time.Duration{100 * time.Millisecond, 400 * time.Millisecond, 800 * time.Millisecond} {
+		for _, read := range []string{"/v1/crawls/ID", "/v1/crawls"} {
+			simulateOutage(t, func(o *outage) {
+				lease, err := o.ledger.Renew(o.ctx, &wire.RenewRequest{Lease: &wire.Lease{Id: "w", Name: "w", Slots: 64}})
+				id := o.want(201, "library", "POST /v1/crawls", someCrawl)["id"].(string)
+				c, _ := o.ledger.Crawl(o.ctx, ledger.Latest, id)
+				o.objects.SetHook(func(storetest.Call) storetest.Fault { return storetest.Fault{Delay: delay} })
+				reply, failure := o.ledger.Commit(o.ctx, &wire.CommitRequest{Lease: "w", Commits: []*wire.Commit{{
+					Crawl: id, Token: c.Head.Token, Epoch: lease.GetEpoch(), Version: c.Version, Generation: 1,
+					Position: &wire.Position{Sequence: 1, Saved: 1, Discovered: 1, ArchiveBytes: 1},
+				}}})
+				if err != nil || failure != nil || reply.Results[0].Rejected {
+					t.Fatal(err, failure, reply)
+				}
+				var cancel sync.WaitGroup
+				defer cancel.Wait()
+				cancel.Go(func() { o.want(200, "library", "POST /v1/crawls/"+id+"/cancel", "") })
+				time.Sleep(50 * time.Millisecond)
+				answer, _ := json.Marshal(o.want(200, "library", "GET "+strings.Replace(read, "ID", id, 1), ""))
+				if !strings.Contains(string(answer), `"cancelled"`) || !strings.Contains(string(answer), `"saved":1`) {
+					t.Errorf("with a store that takes %v, %s gives %s", delay, read, answer)
+				}
+			})
+		}
+	}
+}
+
 func TestALaterChangeOfATenantDoesNotHideThatOfItsLimits(t *testing.T) {
 	simulateOutage(t, func(o *outage) {
 		status := "GET /v1/crawls/" + o.want(201, "library", "POST /v1/crawls", someCrawl)["id"].(string)

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -50,6 +51,16 @@ func tenantShown(r *http.Request, caller Caller) string {
 	return caller.ListsFor(r.URL.Query().Get("tenant"))
 }
 
+type againKey struct{}
+
+// ReadAgain is for a handler whose answer will be out of date once the store has the changes that it shows.
+// If the store confirms those in time, the handler is called once more. Outside a read, ReadAgain does nothing.
+func ReadAgain(ctx context.Context) {
+	if again, ok := ctx.Value(againKey{}).(*atomic.Bool); ok {
+		again.Store(true)
+	}
+}
+
 // confirmedRead wraps the handler of a route that changes nothing.
 func confirmedRead[I, O any](router *Router, rt Route, handler func(context.Context, Caller, *I) (*O, error)) func(context.Context, Caller, *I) (*O, error) {
 	_, streams := any(new(O)).(*huma.StreamResponse)
@@ -84,8 +95,9 @@ func confirmedRead[I, O any](router *Router, rt Route, handler func(context.Cont
 		return out, err
 	}
 	return func(ctx context.Context, caller Caller, in *I) (*O, error) {
-		out, err := once(ctx, caller, in)
-		if errors.Is(err, ledger.ErrBootstrapped) && rt.Upload == nil {
+		var again atomic.Bool
+		out, err := once(context.WithValue(ctx, againKey{}, &again), caller, in)
+		if (errors.Is(err, ledger.ErrBootstrapped) || err == nil && !streams && again.Load()) && rt.Upload == nil {
 			return once(ctx, caller, in)
 		}
 		return out, err

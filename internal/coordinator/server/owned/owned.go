@@ -31,6 +31,9 @@ func (f Finder) Crawl(ctx context.Context, caller httpapi.Caller, id string) (le
 
 // ConfirmShown has a read wait as the answer to a change does, if it shows one that the loss of disks could still undo.
 func (f Finder) ConfirmShown(ctx context.Context, crawls ...ledger.Crawl) {
+	if slices.ContainsFunc(crawls, func(c ledger.Crawl) bool { return c.Growing }) { // Users take a cancelled crawl's counts for final.
+		httpapi.ReadAgain(ctx)
+	}
 	if slices.ContainsFunc(crawls, func(c ledger.Crawl) bool { return c.NotBackedUp }) {
 		f.Ledger.AllowBackup(ctx)
 	}
