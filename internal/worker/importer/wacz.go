@@ -43,8 +43,10 @@ func (r *reader) listParts(content io.ReaderAt, size int64, in *io.SectionReader
 	held := 0
 	for _, wacz := range inner {
 		more := r.partsWithin(wacz)
-		if wacz.Method != zip.Store {
-			held += 64 << 10 // for its unpacker
+		if wacz.Method == bzip2Method {
+			held += 4 << 20 // for its unpacker
+		} else if wacz.Method != zip.Store {
+			held += 64 << 10
 		}
 		for _, p := range more {
 			held += 512 + 2*len(p.name) + len(p.Extra) + len(p.Comment)
