@@ -27,3 +27,8 @@ I took 1831 for a fault of the report alone. A variation with a redirect to www 
 ## Tests that were replaced
 - `TestTheOperatorSchedulesATenantsCrawlAndTheTenantChangesThat` now wants the limit on linked files to stay automatic in the schedule. It wanted the number that the first crawl showed.
 - The test that every field of a request is used passes over `keep_embed_delay`, which is no setting.
+
+An independent check found both replacements right.
+
+## Why `progress.failed` still counts a bare seed's try by https
+The check tried to make the API's count agree with the report's. But `discovered` never falls, and ends as saved plus failed. A crawl of one bare seed showed `discovered` at 5 for seconds, and ended with 4 saved, so leaving the try out breaks one of those promises. Counting the two URLs as one from the start fails when a page links to the twin of another bare seed. The reference now says what to subtract.

@@ -20,3 +20,5 @@
 - The script `aliases` of `lab/promises` wants the first two names fetched, in place of the first.
 
 An independent check compared these three with their old forms. Each allows exactly the one further request that the rule demands, and is otherwise as strict.
+
+An independent check read the two changed counts. Each allows exactly the one request that the rule costs.

@@ -23,3 +23,5 @@ A refused tunnel counts as no connection for the worker's health, so a worker th
 - `TestASitesOwnErrorsAreSavedThroughATunnel` and three rows of `TestAProxysOwnPageIsNeverTheSites` replace `TestASitesOwnBadGatewayIsSavedBehindAProxy`, `TestAProxyThatPutsAViaOnItsOwnBadGatewayIsKnownByItsName` and the three expected failures of 545.
 - The tests of forwarded requests, and the courier's, now give the flag.
 - The expected failure of 163 is deleted, since that is a limit.
+
+An independent check found the replacements as strict. It also ran crawls, webhooks and WASAPI imports behind Squid 5.7 and tinyproxy. Neither proxy logged a name without the flag, and both pieces of advice worked. It found that a watch trusted the doubted capture ([2012](bugs/2012-watch-trusts-doubted-capture.md)).

@@ -155,7 +155,11 @@ func showSettings(w io.Writer, c crawl.Spec) {
 		depth = fmt.Sprint("depth ", *limit)
 	}
 	row(w, "scope", fmt.Sprintf("%s, to %s, embeds %t", c.Scope.Kind, depth, c.Scope.Embeds))
-	row(w, "linked files", fmt.Sprintf("%s, at most %s outside the scope", c.Scope.LinkedFiles, orNone(c.Limits.MaxLinkedFiles)))
+	mostFiles := "as many as the default allows"
+	if limit := c.Limits.MaxLinkedFiles; limit != nil {
+		mostFiles = "at most " + orNone(limit)
+	}
+	row(w, "linked files", fmt.Sprintf("%s, %s outside the scope", c.Scope.LinkedFiles, mostFiles))
 	for _, pattern := range c.Scope.Include {
 		row(w, "include", pattern)
 	}

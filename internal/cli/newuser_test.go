@@ -65,6 +65,8 @@ func TestANewUsersSlipsGetAnswersThatHelp(t *testing.T) {
 		{0, []string{"schedule", "create", "--cron", "@quarterly", "a.test", "--max-time", "3d"}, "-01 00:00 UTC"},
 		{0, []string{"status", id}, "compressed archive"},
 		{0, []string{"report", id}, "as sites sent them"},
+		{0, []string{"report", id}, "gives the size of the archive's records"},
+		{0, []string{"schedule", "create", "--cron", "@weekly", "b.test"}, "as many as the default allows"},
 		{0, []string{"retry", "-d", "--help"}, "--detach"},
 	} {
 		if out, errs := sh.run(c.code, c.args...); !strings.Contains(out+errs, c.says) {

@@ -84,7 +84,7 @@ func showReport(w io.Writer, r export.Report) {
 		}
 	}
 	row(w)
-	fmt.Fprintf(w, "SIZE counts the bodies as sites sent them. The archive has %s, as 'fairshare status' shows:\nit is compressed, and also holds requests and headers.\n", size(r.Version))
+	fmt.Fprint(w, "SIZE counts the bodies as sites sent them. 'fairshare status' gives the size of the archive's records,\nwhich are compressed, and also hold requests and headers.\n")
 	if r.Approximate {
 		row(w)
 		row(w, "With so many hosts or types, their counts may be too low. The downloaded report is exact.")

@@ -38,7 +38,7 @@ const (
 // Progress counts committed work only, so no field ever decreases.
 type Progress struct {
 	Saved      int64 `json:"saved" doc:"URLs with a final response, of any status."`
-	Failed     int64 `json:"failed" doc:"URLs that were given up without one."`
+	Failed     int64 `json:"failed" doc:"URLs that were given up without one. Subtract skips.other_scheme to leave out the tries by https of seeds that http has served, as reports do."`
 	Discovered int64 `json:"discovered" doc:"Distinct URLs in scope. Once a crawl has run to its end, it is saved plus failed."`
 	Bytes      int64 `json:"bytes" doc:"The size of its records, compressed."`
 }
