@@ -18,7 +18,7 @@ type Crawl struct {
 	Tenant string `json:"tenant"`
 	crawl.Spec
 	State         crawl.State          `json:"state" enum:"queued,running,suspended,paused,finished,cancelled" doc:"A user suspends a crawl, and the system pauses one."`
-	Reason        *string              `json:"reason" doc:"Why it finished early (max_pages, max_bytes, max_seconds) or is paused (max_frontier, quota, damaged_state, secret_changed, internal_error, crashed_worker)."`
+	Reason        *string              `json:"reason" doc:"Why it finished early (max_pages, max_bytes, max_seconds) or is paused (max_frontier, quota, damaged_state, secret_changed, internal_error, crashed_worker; an import also uploading or source_failed)."`
 	QueuePosition *int                 `json:"queue_position" doc:"Its place among all tenants' queued crawls, from 1."`
 	CreatedAt     time.Time            `json:"created_at"`
 	CreatedBy     string               `json:"created_by" doc:"The name of the token that made it, or that made its schedule."`

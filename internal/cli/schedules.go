@@ -23,7 +23,7 @@ import (
 const (
 	cronUsage     = "a `line` of minute, hour, day of the month, month and day of the week; or @daily, @weekly, @monthly, @quarterly or @yearly"
 	dedupUsage    = "store only what has changed since the last good run"
-	keepDaysUsage = "delete older runs; each page's last capture stays in the collection, with its embeds"
+	keepDaysUsage = "delete older runs; each version of a page stays in the collection, with its embeds"
 )
 
 func scheduleCommand() *cobra.Command {
