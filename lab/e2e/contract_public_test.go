@@ -24,7 +24,7 @@ import (
 	"github.com/chromedp/chromedp"
 )
 
-// TestContractOfPublicLinks follows docs/collections.md, with three coordinators.
+// TestContractOfPublicLinks follows docs/publishing.md, with three coordinators.
 func TestContractOfPublicLinks(t *testing.T) {
 	t.Parallel()
 	binary := program(t)

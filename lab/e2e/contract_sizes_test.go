@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// A bound of docs/crawling.md is tried with a site and limits that are made from a number.
+// A bound of the manual is tried with a site and limits that are made from a number.
 type bound struct {
 	within, beyond int
 	says           string             // its warning's code, or the reason of its end

@@ -127,7 +127,7 @@ func (o *outage) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	handler(w, r)
 }
 
-// decidable reports whether docs/crawling.md promises to tell this outage from a few bad pages, given the paths that are missing.
+// decidable reports whether docs/fetching.md promises to tell this outage from a few bad pages, given the paths that are missing.
 // A site that flaps in step with a page's tries looks just like one, but only if it serves other pages in between.
 func (o *outage) decidable(missing []string) bool {
 	bad := slices.DeleteFunc(slices.Clone(missing), func(path string) bool { return !o.refused[path] })
