@@ -2,113 +2,17 @@ package dashboard_test
 
 import (
 	"fmt"
-	"io"
-	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"regexp"
-	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/chromedp/cdproto/target"
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
-	"github.com/harborlight/fairshare/internal/cli"
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
 	"github.com/harborlight/fairshare/internal/sys/ports"
 )
-
-// With this variable set, the test binary is the fairshare program.
-func TestMain(m *testing.M) {
-	if os.Getenv("FAIRSHARE_TEST_PROGRAM") != "" {
-		os.Exit(cli.Main(os.Args[1:]))
-	}
-	os.Exit(m.Run())
-}
-
-// A terminal types the commands of docs/tutorial.md into one shell. Only their ports are changed.
-type terminal struct {
-	t      *testing.T
-	blocks []string
-	input  io.Writer
-	log    string
-}
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-func openTerminal(t *testing.T) *terminal {
-	reserved := must(ports.Reserve("127.0.0.1", 3))
-	t.Cleanup(reserved.Release)
-	port := func(i int) string { return fmt.Sprint(reserved.First + i) }
-	dir, docs := t.TempDir(), must(filepath.Abs("../../../docs"))
-	term := &terminal{t: t, log: filepath.Join(dir, "log")}
-	freePorts := strings.NewReplacer("8000", port(0), "8001", port(1), "8002", port(2), "7700", "0")
-	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(must(os.ReadFile(docs+"/tutorial.md")), -1) {
-		term.blocks = append(term.blocks, freePorts.Replace(string(block[1])))
-	}
-	log := must(os.Create(term.log))
-	defer log.Close()
-	shell := exec.Command("bash", "-e")
-	shell.Dir, shell.Stdout, shell.Stderr, shell.SysProcAttr = dir, log, log, &syscall.SysProcAttr{Setsid: true}
-	shell.Env = append(os.Environ(), "FAIRSHARE_TEST_PROGRAM=1", "FAIRSHARE_BROWSER=off", "npm_config_prefer_offline=true", "PATH="+dir+":"+os.Getenv("PATH"))
-	term.input = must(shell.StdinPipe())
-	if err := shell.Start(); err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() {
-		_ = syscall.Kill(-shell.Process.Pid, syscall.SIGKILL)
-		_ = shell.Wait()
-		if t.Failed() {
-			t.Logf("the terminal said:\n%s", must(os.ReadFile(term.log)))
-		}
-	})
-	term.enter(fmt.Sprintf("trap 'echo that failed' ERR; ln -s %q docs; ln -s %q fairshare", docs, must(os.Executable())))
-	return term
-}
-
-// says waits for output that matches a pattern, and returns the pattern's last group.
-func (term *terminal) says(pattern string) string {
-	term.t.Helper()
-	var match []string
-	localtest.Eventually(term.t, "the terminal says "+pattern, func() bool {
-		text := string(must(os.ReadFile(term.log)))
-		if strings.Contains(text, "that failed") {
-			term.t.Fatal("a command has failed")
-		}
-		match = regexp.MustCompile(pattern).FindStringSubmatch(text)
-		return match != nil
-	})
-	return match[len(match)-1]
-}
-
-func (term *terminal) enter(commands string) {
-	term.t.Helper()
-	done := fmt.Sprintf("done at %d.", len(must(os.ReadFile(term.log))))
-	fmt.Fprintf(term.input, "%s\necho %s\n", commands, done)
-	term.says(regexp.QuoteMeta(done))
-}
-
-// next enters the tutorial's next block of commands, and waits for the servers that it starts.
-func (term *terminal) next() {
-	term.t.Helper()
-	block := term.blocks[0]
-	term.blocks = term.blocks[1:]
-	term.enter(block)
-	for _, server := range regexp.MustCompile(`http.server (\d+)`).FindAllStringSubmatch(block, -1) {
-		localtest.Eventually(term.t, "Python listens", func() bool {
-			response, err := http.Head("http://127.0.0.1:" + server[1])
-			return err == nil && response.Body.Close() == nil
-		})
-	}
-}
 
 // opens presses a control, and returns the tab that this opens.
 func (b *tab) opens(label string) *tab {
@@ -184,7 +88,10 @@ func TestTheTutorialWorksAsWritten(t *testing.T) {
 		t.Skip("needs FAIRSHARE_REQUIRE_TOOLS=1, with Chromium, Python, and npm to fetch ReplayWeb.page")
 	}
 	t.Parallel()
-	term := openTerminal(t)
+	reserved := must(ports.Reserve("127.0.0.1", 3))
+	t.Cleanup(reserved.Release)
+	port := func(i int) string { return fmt.Sprint(reserved.First + i) }
+	term := openTerminal(t, "tutorial.md", "8000", port(0), "8001", port(1), "8002", port(2), "7700", "0")
 	term.next()
 	term.next()
 	term.says("The cluster is up")
@@ -257,7 +164,5 @@ func TestTheTutorialWorksAsWritten(t *testing.T) {
 		reader.sees(step[1])
 	}
 	term.next()
-	if len(term.blocks) > 0 {
-		t.Errorf("these commands were not tried: %q", term.blocks)
-	}
+	term.allWereTried()
 }
