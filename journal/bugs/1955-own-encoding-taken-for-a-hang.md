@@ -2,7 +2,7 @@
 
 Status: mended
 
-**Found by** an independent check.
+**Found by** one failure of `TestWithinEachBoundNothingIsLostAndBeyondItTheResultSaysSo` under the race detector. The cause below comes from reading the code. Two runs of the old code on a crowded core did not repeat the failure, so another cause is not ruled out.
 
 **Shows as** "the browser failed: it neither works nor answers", for a page that loads 32 MiB while the renderer's cores are busy.
 
