@@ -204,6 +204,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 185 | [An alias needs two answers](185-an-alias-needs-two-answers.md) |
 | 186 | [Trust no proxy or connection unasked](186-trust-no-proxy-or-connection.md) |
 | 187 | [Imports read what libraries hold](187-imports-read-what-libraries-hold.md) |
+| 188 | [A brake for heavy tenants](188-a-brake-for-heavy-tenants.md) |
 | 189 | [The ledger is divided by subject](189-the-ledger-is-divided-by-subject.md) |
 | 190 | [The API is divided by subject](190-the-api-is-divided-by-subject.md) |
 | 191 | [Ten more reports, and bounds for tiles](191-ten-more-reports.md) |

@@ -1,7 +1,7 @@
 # 714. Shares fall short at scale
 
 Status: partly mended
-Still wrong: Shares fall short on 1,000 workers, on busy cores, at shared hosts, and beside wide crawls on workers of one core.
+Still wrong: Shares fall short on 1,000 workers, on busy cores, and at shared hosts.
 
 **Found by** an independent check.
 
