@@ -5,7 +5,7 @@ Still wrong: Shares fall short on 1,000 workers, on busy cores, and at shared ho
 
 **Found by** an independent check.
 
-**Showed as** shares that fall short in those four cases. In the last, one tenant submits some 160 crawls of 45,000 hosts each to four workers. Another's eight polite crawls kept 86% to 90% of their speed, and its crawl of 16 connections 86% to 93%, in three runs.
+**Showed as** shares that fall short in those three cases, and beside wide crawls on workers of one core. In the last, one tenant submits some 160 crawls of 45,000 hosts each to four workers. Another's eight polite crawls kept 86% to 90% of their speed, and its crawl of 16 connections 86% to 93%, in three runs.
 
 **Cause.** Only the last case was traced, and it has two.
 - The smallest crawls were booked first on their holders. Dozens of the first tenant's were each smaller than the crawl of 16 slots, which was therefore lent, and moved twice in four seconds. It has no connection to spare, so it could not make up for that.
@@ -14,7 +14,7 @@ Still wrong: Shares fall short on 1,000 workers, on busy cores, and at shared ho
 
 **Fix.** A crawl's place in that order now counts its tenant's smaller crawls on the same holder too. The crawl of 16 connections then kept 96%.
 
-The second cause stays. With two threads for each worker the polite crawls kept 98%, in one run. That was not kept, since it only gives the workers more cores.
+The second cause grew worse with format 11, and [a brake](../188-a-brake-for-heavy-tenants.md) mends it: the polite crawls keep 98%. Two threads for each worker did as much in one run, but that only gives the workers more cores.
 The miss on 1,000 workers was not reproduced, since those need 25 cores. Nothing was tried for shared hosts.
 
 **Busy cores** were reproduced with four workers of 32 slots, four giants and 30 small crawls a minute, on one core beside programs that only spin. Each cell is one run of two to four minutes, and other tests shared the core at times.
@@ -33,4 +33,4 @@ None was kept. The first patch makes the test below pass, whose waits are consta
 
 **Test.** `TestATenantsManySmallCrawlsDoNotPushAnothersCrawlOffItsHolder` in `internal/share`.
 These are expected to fail: `TestWorkersLetGoOfWaitsThatTheyCannotShorten` there, and `TestEveryCrawlGetsItsShareWhateverTheDelays` and `TestCrawlThatStaysKeepsItsShareWhenPassingTheHostOnIsSlow` in `internal/gate`.
-None shows the wait for the collector, or 1,000 workers.
+None shows 1,000 workers. `TestPoliteCrawlKeepsItsSpeedBesideHeavyTenantsWhoKeepHalfOfTheCPU` in `internal/worker/bulkhead` tests the brake.

@@ -42,7 +42,7 @@ const (
 // A tenant near the limit is held: its crawls begin one piece of work at a time, each when the earlier ones are paid for.
 //
 // A tenant that is alone is never held, and neither is any on a worker that is idle for half of its time.
-// The operator's crawls count as one tenant.
+// The operator's crawls count as one tenant. See journal/188-a-brake-for-heavy-tenants.md.
 type Brake struct {
 	cores  float64
 	poller *wait.Poller
