@@ -12,7 +12,7 @@ Each site was crawled with the defaults, Chromium and no delay. We read excerpts
 | 3 | https://github.com/ArchiveTeam/wpull/issues/378 | The report is on M3U8. We added the plain playlists M3U, PLS and RAM, and one playlist on another host | **4 of 4, in silence** | none |
 | 4 | https://github.com/rockdaboot/wget2/issues/390 | A folder's styles and downloads lie outside that folder | **2 of 5, in silence** | none |
 | 5 | https://github.com/internetarchive/Zeno/pull/378, https://github.com/internetarchive/heritrix3/pull/692 | `data-src` and `data-srcset` on a `div`, `data-full-src`, and commas in a `srcset` | **3 of 9, in silence** | 1: a film in a `div`'s `data-src`, on a page with no script that could show it |
-| 6 | https://github.com/internetarchive/Zeno/issues/160 | Only an EPUB links to a page | **the page, in silence** | the same. `docs/limits.md` says so |
+| 6 | https://github.com/internetarchive/Zeno/issues/160 | Only an EPUB links to a page | **the page, in silence** | the same. It is [bug 1995](bugs/1995-links-in-zipped-documents.md) |
 | 7 | https://github.com/webrecorder/pywb/issues/857 | SVG's `use`, by `href` and `xlink:href` | none of 3 | none |
 | 8 | https://github.com/webrecorder/pywb/issues/862 | A sitemap with an XSL sheet | 1 of 3, in silence: a logo that the sheet writes out | the same, since lists are not rendered |
 | 9 | https://github.com/webrecorder/browsertrix/issues/3363 | A live blog in another site's frame, with a Danish button for older posts | none of 6 | none |

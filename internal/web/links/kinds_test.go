@@ -1,11 +1,16 @@
 package links
 
 import (
+	"archive/zip"
+	"bytes"
+	"errors"
+	"io"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func TestFilesThatOnlyListsAndViewersNameAreFound(t *testing.T) {
@@ -36,4 +41,16 @@ func TestFilesThatOnlyListsAndViewersNameAreFound(t *testing.T) {
 			t.Errorf("%s gives %v, want %s", c.body, got, c.want)
 		}
 	}
+}
+
+func TestTheLinksOfAnEPUBAreFound(t *testing.T) {
+	var book bytes.Buffer
+	w := zip.NewWriter(&book)
+	chapter, _ := w.Create("1.xhtml") // A bytes.Buffer does not fail.
+	_, _ = io.WriteString(chapter, `<a href="http://a.test/notes">Notes</a>`)
+	_ = w.Close()
+	breach := errors.New("the link is not found")
+	doc := Document{URL: "http://a.test/b.epub", ContentType: "application/epub+zip", Body: book.Bytes(), Stream: func(_ int64, use func(io.Reader)) { use(&book) }}
+	new(Finder).Find(doc, func([]byte, crawl.Hop) { breach = nil })
+	knownbug.Shows(t, "1995", breach)
 }

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -20,7 +19,7 @@ type tourElement struct {
 	Thumbnail string        `xml:"thumburl,attr"`
 	Multires  string        `xml:"multires,attr"` // the side of a tile, and then the size of each level, from the smallest
 	TileSize  number        `xml:"tilesize,attr"`
-	BaseIndex string        `xml:"baseindex,attr"`
+	BaseIndex *number       `xml:"baseindex,attr"` // the number of the first row, column and level
 	Across    number        `xml:"tiledimagewidth,attr"`
 	Down      number        `xml:"tiledimageheight,attr"`
 	Children  []tourElement `xml:",any"`
@@ -43,7 +42,7 @@ var tourFolders = strings.NewReplacer("%FIRSTXML%/", "", "%CURRENTXML%/", "", "%
 // listTour lists the small sizes of all scenes before the large ones, since the scenes share the room for tiles.
 func (l *lister) listTour(root tourElement) {
 	var levels []tourLevel
-	l.readTour(root, tourElement{BaseIndex: "1"}, &levels)
+	l.readTour(root, tourElement{BaseIndex: new(number(1))}, &levels)
 	slices.SortStableFunc(levels, func(a, b tourLevel) int { return cmp.Compare(a.whole.w, b.whole.w) })
 	for _, level := range levels {
 		sides := " "
@@ -60,7 +59,7 @@ func (l *lister) listTour(root tourElement) {
 func (l *lister) readTour(e, outer tourElement, levels *[]tourLevel) {
 	e.TileSize, e.BaseIndex = cmp.Or(e.TileSize, outer.TileSize), cmp.Or(e.BaseIndex, outer.BaseIndex)
 	e.Across, e.Down = cmp.Or(e.Across, outer.Across), cmp.Or(e.Down, outer.Down)
-	first, _ := strconv.ParseInt(e.BaseIndex, 10, 16)
+	first := int64(*e.BaseIndex)
 	one := size{1, 1}
 	l.report(tourFolders.Replace(e.Thumbnail), crawl.HopEmbed)
 	level := tourLevel{template: tourFolders.Replace(e.URL), number: first, firstIndex: first, whole: one, tile: one}
