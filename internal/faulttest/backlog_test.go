@@ -48,6 +48,7 @@ func (n *newsroom) storedBacklogs() (objects int, bytes int64) {
 }
 
 func TestLinksThatASeedsScriptWroteStayInTheBacklog(t *testing.T) {
+	t.Parallel()
 	for _, limit := range []string{`"max_pages": 14`, `"max_pages_per_host": 8`} {
 		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 			n.startRenderer()
@@ -64,6 +65,7 @@ func TestLinksThatASeedsScriptWroteStayInTheBacklog(t *testing.T) {
 }
 
 func TestSignedInAndPlainCrawlsHaveBacklogsOfTheirOwn(t *testing.T) {
+	t.Parallel()
 	const signedIn = `, "headers": {"X-Key": "open-sesame-4711"}`
 	for _, kinds := range [][2]string{{signedIn, ""}, {"", signedIn}} {
 		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
@@ -81,6 +83,7 @@ func TestSignedInAndPlainCrawlsHaveBacklogsOfTheirOwn(t *testing.T) {
 }
 
 func TestAWatchTakesUpNothingOfAnotherTenantOrSite(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o, _ := n.leaveBacklog(20, cutShort)
 		n.edit(func() { clear(o.asked) })
@@ -98,6 +101,7 @@ func TestAWatchTakesUpNothingOfAnotherTenantOrSite(t *testing.T) {
 }
 
 func TestAWatchFetchesWhatFailedInARetryOrInACrawlFromAnotherSeed(t *testing.T) {
+	t.Parallel()
 	for _, way := range []string{"retry", "other seed", "other seed, moved in"} {
 		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 			o := n.openWithSection(0)
@@ -132,6 +136,7 @@ func TestAWatchFetchesWhatFailedInARetryOrInACrawlFromAnotherSeed(t *testing.T) 
 }
 
 func TestAFailureIsTriedEverMoreRarely(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o, runs, want := n.openWithSection(0), 20, []int{1, 2, 3, 4, 5, 6, 7, 8, 16}
 		if long.Wanted() {
@@ -154,6 +159,7 @@ func TestAFailureIsTriedEverMoreRarely(t *testing.T) {
 }
 
 func TestABacklogOutlastsACancelWithoutAHolder(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.openWithSection(0)
 		n.links(o, "/", stories(1, 30)...)
@@ -170,6 +176,7 @@ func TestABacklogOutlastsACancelWithoutAHolder(t *testing.T) {
 }
 
 func TestLinksBeyondAHostsLimitOutlastTheirHolder(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		const watch = onlyNew + `, "scope": {"kind": "any"}`
 		o, slow := n.openWithSection(0), n.open(outlet{latency: 20 * second})
@@ -187,6 +194,7 @@ func TestLinksBeyondAHostsLimitOutlastTheirHolder(t *testing.T) {
 }
 
 func TestABacklogOutlastsItsRunAndItsLeaderAndGoesWithItsCollection(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		n.refused.Store(new("collections/"))
 		o, first := n.leaveBacklog(20, cutShort)
@@ -219,6 +227,7 @@ func TestABacklogOutlastsItsRunAndItsLeaderAndGoesWithItsCollection(t *testing.T
 }
 
 func TestARunThatAFullStoreCannotListCanBeDeleted(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		n.refused.Store(new("collections/"))
 		_, c := n.leaveBacklog(20, cutShort)
@@ -230,6 +239,7 @@ func TestARunThatAFullStoreCannotListCanBeDeleted(t *testing.T) {
 }
 
 func TestARestoredLedgerHasItsBacklog(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o, first := n.leaveBacklog(20, cutShort)
 		n.delete(first) // so that only the list knows
@@ -245,6 +255,7 @@ func TestARestoredLedgerHasItsBacklog(t *testing.T) {
 }
 
 func TestABacklogThatIsLostIsFoundAgainInTheRunsPages(t *testing.T) {
+	t.Parallel()
 	for _, firstToNotice := range []string{"the watch", "another crawl"} {
 		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 			o, _ := n.leaveBacklog(30, cutShort)
@@ -262,6 +273,7 @@ func TestABacklogThatIsLostIsFoundAgainInTheRunsPages(t *testing.T) {
 }
 
 func TestABacklogThatIsLostWhileARunGoesOnIsFoundAgain(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o, _ := n.leaveBacklog(300, cutShort)
 		c := n.submit(o, cutShort+`, "politeness": {"delay_ms": 5000}`)
@@ -274,6 +286,7 @@ func TestABacklogThatIsLostWhileARunGoesOnIsFoundAgain(t *testing.T) {
 }
 
 func TestARunThatCannotBeListedForLongIsSearchedInstead(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		n.refused.Store(new("collections/"))
 		o, _ := n.leaveBacklog(20, cutShort)
@@ -287,6 +300,7 @@ func TestARunThatCannotBeListedForLongIsSearchedInstead(t *testing.T) {
 }
 
 func TestAWatchCarriesOnFromACrawlThatWasMovedIntoItsCollection(t *testing.T) {
+	t.Parallel()
 	for _, home := range []string{``, `"collection": "trial",`} {
 		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 			o := n.openWithSection(20)
@@ -307,6 +321,7 @@ func TestAWatchCarriesOnFromACrawlThatWasMovedIntoItsCollection(t *testing.T) {
 
 // A search takes up 4 MiB of links, and a log has room for 8 MiB of those that a host's limit drops.
 func TestLinksForWhichARunHasNoRoomReachTheBacklogLater(t *testing.T) {
+	t.Parallel()
 	long.Only(t)
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		const lists, each = 32, 240
@@ -348,6 +363,7 @@ func TestLinksForWhichARunHasNoRoomReachTheBacklogLater(t *testing.T) {
 }
 
 func TestABacklogKeepsTheDepthsOfItsLinks(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		const watch = onlyNew + `, "scope": {"max_depth": 2}`
 		o := n.openWithSection(20)
@@ -360,6 +376,7 @@ func TestABacklogKeepsTheDepthsOfItsLinks(t *testing.T) {
 }
 
 func TestAWatchKeepsItsBacklogWhenItsSeedsChange(t *testing.T) {
+	t.Parallel()
 	for _, how := range []string{"own seeds", "a seed list", "a pattern"} {
 		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 			o, added, stranger := n.openWithSection(20), n.openWithSection(0), n.openWithSection(20)
@@ -390,6 +407,7 @@ func TestAWatchKeepsItsBacklogWhenItsSeedsChange(t *testing.T) {
 }
 
 func TestWhatFailedDeepInAnotherCrawlIsFetchedWithinAWatchsDepth(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.openWithSection(0)
 		n.links(o, "/section", "/article")
@@ -404,6 +422,7 @@ func TestWhatFailedDeepInAnotherCrawlIsFetchedWithinAWatchsDepth(t *testing.T) {
 }
 
 func TestWhatFailedInARetryHasItsDepthFromTheFirstCrawl(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		const watch = onlyNew + `, "scope": {"max_depth": 3}`
 		o := n.openWithSection(0)
@@ -422,6 +441,7 @@ func TestWhatFailedInARetryHasItsDepthFromTheFirstCrawl(t *testing.T) {
 }
 
 func TestALinkedFileInABacklogIsFetchedAndStaysALeaf(t *testing.T) {
+	t.Parallel()
 	for _, limit := range []string{`"max_pages": 8`, `"max_pages_per_host": 5`, `"max_linked_files": 3`} {
 		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 			o, other := n.openWithSection(0), n.openWithSection(0)
@@ -445,6 +465,7 @@ func TestALinkedFileInABacklogIsFetchedAndStaysALeaf(t *testing.T) {
 }
 
 func TestACrawlThatOverflowsTheBacklogWarnsAndPushesOutNoWatch(t *testing.T) {
+	t.Parallel()
 	long.Only(t)
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		const lists, each = 10, backlogs.MaxURLs/10 + 100

@@ -21,6 +21,7 @@ func (n *newsroom) crawlFrom(settings string, seeds ...string) api.Crawl {
 }
 
 func TestWhatARunHasSavedOfABacklogIsFetchedAgainOnceTheRunHasLeft(t *testing.T) {
+	t.Parallel()
 	for _, how := range []string{"deleted", "moved"} {
 		for _, when := range []string{"once it is listed", "before it is listed"} {
 			t.Run(how+" "+when, func(t *testing.T) {
@@ -51,6 +52,7 @@ func TestWhatARunHasSavedOfABacklogIsFetchedAgainOnceTheRunHasLeft(t *testing.T)
 }
 
 func TestAWatchKeepsItsBacklogWhenAllItsRunsAreMoved(t *testing.T) {
+	t.Parallel()
 	for _, last := range []string{"is running", "was made in the new collection"} {
 		t.Run(last, func(t *testing.T) {
 			inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
@@ -80,6 +82,7 @@ func TestAWatchKeepsItsBacklogWhenAllItsRunsAreMoved(t *testing.T) {
 }
 
 func TestAWatchGetsWhatItsBacklogLeadsToAlthoughANarrowerWatchHasSavedThat(t *testing.T) {
+	t.Parallel()
 	for _, narrower := range [][2]string{{"/story/", `"kind": "prefix"`}, {"/", `"max_depth": 1`}, {"/", `"exclude": ["/second"]`}} {
 		t.Run(narrower[1], func(t *testing.T) {
 			inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
@@ -103,6 +106,7 @@ func TestAWatchGetsWhatItsBacklogLeadsToAlthoughANarrowerWatchHasSavedThat(t *te
 }
 
 func TestAWatchThatIsMadeDeeperGoesOnFromThePagesOfItsCutRun(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.openWithSection(0)
 		n.links(o, "/", stories(1, 20)...)
@@ -116,6 +120,7 @@ func TestAWatchThatIsMadeDeeperGoesOnFromThePagesOfItsCutRun(t *testing.T) {
 
 // A seed's number also decides which cookies a request gets.
 func TestABacklogIsFetchedUnderItsOwnSeedAfterTheSeedsAreEdited(t *testing.T) {
+	t.Parallel()
 	for _, edit := range []string{"added in front", "reordered", "added to a list"} {
 		t.Run(edit, func(t *testing.T) {
 			inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
@@ -157,6 +162,7 @@ func TestABacklogIsFetchedUnderItsOwnSeedAfterTheSeedsAreEdited(t *testing.T) {
 }
 
 func TestAWatchOfAnyHostLeavesTheBacklogOfASeedThatItDoesNotHave(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		const scope = `, "scope": {"kind": "any", "max_depth": 1}`
 		o, _ := n.leaveBacklog(20, cutShort+scope)
@@ -171,6 +177,7 @@ func TestAWatchOfAnyHostLeavesTheBacklogOfASeedThatItDoesNotHave(t *testing.T) {
 }
 
 func TestALostBacklogIsFoundAgainInPrunedRuns(t *testing.T) {
+	t.Parallel()
 	bothRetentions(t, func(n *newsroom) {
 		o := n.openWithSection(0)
 		n.links(o, "/section", stories(1, 200)...)
@@ -185,6 +192,7 @@ func TestALostBacklogIsFoundAgainInPrunedRuns(t *testing.T) {
 }
 
 func TestAPageThatACutRunHasSkippedIsFetchedOnceItsOnlyCaptureIsDeleted(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.openWithSection(0)
 		n.links(o, "/", "/story/1")

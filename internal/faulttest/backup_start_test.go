@@ -9,6 +9,7 @@ import (
 
 // Had the coordinators lost their disks at that moment, a site would have been asked by a crawl that nobody knows.
 func TestNoSiteHearsOfACrawlBeforeTheStoreHas(t *testing.T) {
+	t.Parallel()
 	forSeeds(t, 3, arriveAt(2, 11*second, 12*second), func(r *run, _ *dice) {
 		r.sleep(10 * second)
 		r.during("the store is a little slow", func() {

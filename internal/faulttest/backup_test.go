@@ -26,6 +26,7 @@ import (
 
 // While the store is well, every change that a user was told of survives the coordinators' disks.
 func TestUsersLoseNothingWhateverDisksTheCoordinatorsReturnOn(t *testing.T) {
+	t.Parallel()
 	forSeeds(t, seeds(t)/4, nil, func(r *run, d *dice) {
 		own := d.split()
 		r.beside(func() { r.storm(d, []fault{{"a worker crashes", crashWorker}, {"a worker drains", drainWorker}}) }, func() {
@@ -40,6 +41,7 @@ func TestUsersLoseNothingWhateverDisksTheCoordinatorsReturnOn(t *testing.T) {
 // the disks, and any other fault may strike a restore. Users only watch: a change that is
 // accepted while the store is away rests on the coordinators' disks alone.
 func TestNothingShownIsLostWhenDisksFailInAStorm(t *testing.T) {
+	t.Parallel()
 	forSeeds(t, seeds(t)/2, onlyWatch, (*run).failDisksInAStorm)
 }
 
@@ -66,6 +68,7 @@ func (r *run) failDisksInAStorm(d *dice) {
 }
 
 func TestCrawlsStartAndStopWhileTheStoreIsAway(t *testing.T) {
+	t.Parallel()
 	arriveInTheOutage := func(r *run) {
 		for i, u := range r.users[1:] {
 			u.arrival = time.Duration(15+5*i) * second
@@ -95,6 +98,7 @@ func TestCrawlsStartAndStopWhileTheStoreIsAway(t *testing.T) {
 // A full store can back up nothing, and deleting a crawl is how room is made in it. While uploads
 // fail for any other reason, a deletion waits for the backup as all others do.
 func TestDeletingACrawlMakesRoomInAFullStore(t *testing.T) {
+	t.Parallel()
 	oneCrawl := func(r *run) { r.users, r.users[0].plan = r.users[:1], nil }
 	forSeeds(t, 1, oneCrawl, func(r *run, _ *dice) {
 		r.awaitCrawls()
@@ -121,6 +125,7 @@ func TestDeletingACrawlMakesRoomInAFullStore(t *testing.T) {
 }
 
 func TestDeletingMakesRoomForAnEpochsFirstSnapshot(t *testing.T) {
+	t.Parallel()
 	noWatchers := func(r *run) { r.users = nil } // They would miss the crawl.
 	forSeeds(t, 2, noWatchers, func(r *run, d *dice) {
 		<-r.finished
@@ -377,6 +382,7 @@ func (h *heads) judgeDelays(calm func(interval) bool) {
 }
 
 func TestAReadShowsNoChangeThatTheStoreIsAboutToBackUp(t *testing.T) {
+	t.Parallel()
 	oneCrawl := func(r *run) {
 		r.users, r.users[0].plan, r.users[0].arrival = r.users[:1], nil, 0
 		r.users[0].site.latency = max(r.users[0].site.latency, second)
@@ -408,6 +414,7 @@ func TestAReadShowsNoChangeThatTheStoreIsAboutToBackUp(t *testing.T) {
 
 // One copy of many of the ledger's objects is damaged or lost, and the coordinators return on other disks.
 func TestUsersLoseNothingToBadCopiesOfTheLedger(t *testing.T) {
+	t.Parallel()
 	forSeeds(t, seeds(t)/4, nil, func(r *run, d *dice) {
 		own := d.split()
 		var done atomic.Bool

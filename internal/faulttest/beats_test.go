@@ -24,6 +24,7 @@ func oneBusyCrawl(pages int, latency time.Duration) func(*run) {
 }
 
 func TestAnElectionCutsNoRequestOfAHolderOrABorrower(t *testing.T) {
+	t.Parallel()
 	forSeeds(t, seeds(t)/2, oneBusyCrawl(60, 4*second), func(r *run, d *dice) {
 		r.sleep(d.between(24*second, 25*second))
 		began := r.now()
@@ -46,6 +47,7 @@ func TestAnElectionCutsNoRequestOfAHolderOrABorrower(t *testing.T) {
 }
 
 func TestAWorkerThatIsAnsweredSlowlyKeepsItsLeaseThroughALongerSilence(t *testing.T) {
+	t.Parallel()
 	long.AndWithRace(t)
 	forSeeds(t, 3, oneBusyCrawl(300, 400*ms), func(r *run, _ *dice) {
 		r.sleep(5 * second)
@@ -69,6 +71,7 @@ func TestAWorkerThatIsAnsweredSlowlyKeepsItsLeaseThroughALongerSilence(t *testin
 
 // The holder can renew nothing. Its beats and the leader's questions reach some coordinators, in a pattern that keeps changing.
 func TestNoRequestOutlastsALeaseThatLivesOnBeats(t *testing.T) {
+	t.Parallel()
 	long.AndWithRace(t)
 	forSeeds(t, seeds(t), oneBusyCrawl(150, 500*ms), func(r *run, d *dice) {
 		r.sleep(d.between(5*second, 6*second))

@@ -44,6 +44,7 @@ func steadyCrawl(r *run) {
 }
 
 func TestAHolderGoesOnThroughRestartsAndRestores(t *testing.T) {
+	t.Parallel()
 	forSeeds(t, seeds(t)/2, steadyCrawl, func(r *run, d *dice) {
 		u := r.users[0]
 		r.during("the coordinators restart, and are restored", func() {
@@ -80,6 +81,7 @@ func TestAHolderGoesOnThroughRestartsAndRestores(t *testing.T) {
 
 // A restore brings back leases that had expired, and holders that had been replaced, although they never heard of that.
 func TestPromisesHoldWhenRestoresUndoHandOvers(t *testing.T) {
+	t.Parallel()
 	long.AndWithRace(t)
 	onlyWatch := func(r *run) {
 		for _, u := range r.users {
@@ -115,6 +117,7 @@ func TestPromisesHoldWhenRestoresUndoHandOvers(t *testing.T) {
 }
 
 func TestACrawlDelayRunsOutBetweenRestarts(t *testing.T) {
+	t.Parallel()
 	const delay = 20 * second
 	slowSite := func(r *run) {
 		steadyCrawl(r)
@@ -139,6 +142,7 @@ func TestACrawlDelayRunsOutBetweenRestarts(t *testing.T) {
 
 // The coordinators are down for longer than a lease lasts, so the holder that lives must ask for its host again.
 func TestAWorkerThatIsLostInARestartHoldsUpOnlyItsOwnCrawlAndThatBriefly(t *testing.T) {
+	t.Parallel()
 	const lostAt, down = 10 * second, 4 * second
 	forSeeds(t, 2, steadyCrawl, func(r *run, _ *dice) {
 		r.sleep(lostAt)

@@ -12,6 +12,7 @@ import (
 
 // To the nodes, a year in which they are off is a clock that is a year ahead when they start.
 func TestAClockThatIsAheadFromTheStartPrunesNoRunEarly(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		var s api.Schedule
 		n.call("POST /v1/schedules", fmt.Sprintf(`{"cron": "* * * * *", "keep_days": 0.01, "crawl": {"seeds": [%q]}}`, n.open(outlet{listed: 1, articles: 1}).url("/")), &s)

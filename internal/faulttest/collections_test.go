@@ -34,6 +34,7 @@ func (n *newsroom) wantMembers(name string, in map[string]string, url string) {
 }
 
 func TestCollectionsStayRightThroughCrashesRestoresAndLostTables(t *testing.T) {
+	t.Parallel()
 	long.Only(t)
 	t.Parallel()
 	policy := upkeep.DefaultPolicy()

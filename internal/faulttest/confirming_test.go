@@ -31,6 +31,7 @@ func answerOf(h http.Handler, line, body string) *httptest.ResponseRecorder {
 }
 
 func TestEveryRepeatIsConfirmedByAStoreThatIsAlwaysBehind(t *testing.T) {
+	t.Parallel()
 	nobody := func(r *run) { r.users = nil }
 	forSeeds(t, 2, nobody, func(r *run, _ *dice) {
 		r.sleep(10 * second)
@@ -69,6 +70,7 @@ func TestEveryRepeatIsConfirmedByAStoreThatIsAlwaysBehind(t *testing.T) {
 }
 
 func TestAConfirmedCancelHasTheFinalCounts(t *testing.T) {
+	t.Parallel()
 	giantAlone := func(r *run) {
 		r.users = r.users[:1]
 		r.users[0].plan, r.users[0].spec.Limits.MaxPages, r.users[0].spec.Limits.MaxSlots = nil, nil, new(3)
@@ -95,6 +97,7 @@ func TestAConfirmedCancelHasTheFinalCounts(t *testing.T) {
 }
 
 func TestThePublicIsNotShownAPublicationThatTheStoreLacks(t *testing.T) {
+	t.Parallel()
 	forSeeds(t, 1, func(r *run) { r.users = nil }, func(r *run, _ *dice) {
 		r.sleep(10 * second)
 		p := r.process(r.coordinators[0])
@@ -113,6 +116,7 @@ func TestThePublicIsNotShownAPublicationThatTheStoreLacks(t *testing.T) {
 
 // They may have been replaced, and their successors may have taken pages down.
 func TestCoordinatorsThatHaveLostTheStoreForTwoMinutesShowThePublicNothing(t *testing.T) {
+	t.Parallel()
 	forSeeds(t, 1, func(r *run) { r.users = nil }, func(r *run, _ *dice) {
 		r.sleep(10 * second)
 		p := r.process(r.coordinators[0])
@@ -134,6 +138,7 @@ func TestCoordinatorsThatHaveLostTheStoreForTwoMinutesShowThePublicNothing(t *te
 }
 
 func TestAFullStoreErasesNoPrunedRunThatARestoreCouldBringBack(t *testing.T) {
+	t.Parallel()
 	whenRetired(t, func(n *newsroom) {
 		o := n.open(outlet{special: map[string][2]string{"/": {"text/html", "An article"}, "/robots.txt": {"text/plain", ""}}})
 		n.noSnapshots.Store(true)

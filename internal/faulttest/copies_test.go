@@ -39,6 +39,7 @@ func (s leftBehind) Get(ctx context.Context, name string, offset, length int64) 
 
 // The nodes stop and the store is moved, but one worker runs on with the old one. In half of the seeds the new one has no room for marks.
 func TestNoPageIsSavedToAStoreThatTheCoordinatorsHaveLeft(t *testing.T) {
+	t.Parallel()
 	forSeeds(t, seeds(t)/4, onlyWatch, func(r *run, d *dice) {
 		var old atomic.Pointer[storetest.Store]
 		var full atomic.Bool
@@ -95,6 +96,7 @@ func (s withoutMarks) Put(ctx context.Context, name string, data io.ReaderAt, si
 
 // An operator may have to give up every change after the last snapshot.
 func TestTheLedgersLastSnapshotAlwaysFindsItsPages(t *testing.T) {
+	t.Parallel()
 	forSeeds(t, seeds(t)/4, nil, func(r *run, _ *dice) {
 		last := func() (name string) {
 			for _, o := range r.objects.Objects() {

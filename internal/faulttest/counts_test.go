@@ -32,6 +32,7 @@ func (s *site) namedBy(saved map[string]bool) int64 {
 }
 
 func TestACrawlThatIsCancelledWhileNoWorkerLivesHasItsLinksCountedLater(t *testing.T) {
+	t.Parallel()
 	countsLate := func(r *run) {
 		r.users = r.users[:1]
 		u := r.users[0]
@@ -88,6 +89,7 @@ func wantSeedsCounted(t *testing.T, c api.Crawl) {
 }
 
 func TestACrawlThatReachesALimitHasCountedAllItsSeeds(t *testing.T) {
+	t.Parallel()
 	for _, limit := range []string{"max_pages", "max_bytes", "max_seconds"} {
 		t.Run(limit, func(t *testing.T) {
 			inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
@@ -102,6 +104,7 @@ func TestACrawlThatReachesALimitHasCountedAllItsSeeds(t *testing.T) {
 }
 
 func TestACrawlThatIsCancelledEarlyHasCountedAllItsSeeds(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		c := n.submitSlowList("")
 		n.await("it has begun", func() bool { n.call("GET /v1/crawls/"+c.ID, "", &c); return c.Progress.Discovered > 0 })

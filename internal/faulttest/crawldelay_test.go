@@ -9,6 +9,7 @@ import (
 
 // The crawl has no delay of its own, so it goes on although the backup has no living worker's lease.
 func TestACrawlDelayIsNoReasonToWaitForTheStore(t *testing.T) {
+	t.Parallel()
 	long.AndWithRace(t)
 	const delay = 5 * second
 	manyPages := func(r *run) {

@@ -9,6 +9,7 @@ import (
 
 // The crawl's last page does not fit in memory, and is asked for long after its holder's disk has failed.
 func TestCrawlsLeaveAWorkerWhoseDiskTakesNothing(t *testing.T) {
+	t.Parallel()
 	oneSlowCrawl := func(r *run) {
 		r.users = r.users[:1]
 		u, s := r.users[0], r.web.sites[0]

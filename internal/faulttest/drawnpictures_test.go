@@ -24,6 +24,7 @@ func (n *newsroom) openCalendar(months int, tag string) *outlet {
 }
 
 func TestACalendarEndsIfItsPicturesAreOnlyPreviewsAndIsWarnedOfIfItShowsThem(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		const long, short, others = 1100, 200, 4 // The others are the home page, and those that every outlet has.
 		c := n.crawl(n.openCalendar(long, `<meta property="og:image" content="%s">`), `"render": "off"`)

@@ -50,6 +50,7 @@ func mishaps() map[string]mishap {
 
 // The judge excuses a Retry-After that is near a fault. Here one is judged in the midst of it.
 func TestRetryAfterHoldsWhateverBefallsTheWorkerThatSawIt(t *testing.T) {
+	t.Parallel()
 	long.AndWithRace(t)
 	t.Parallel()
 	for name, m := range mishaps() {

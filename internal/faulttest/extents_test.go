@@ -26,6 +26,7 @@ func (r *run) useExtents(d *dice) {
 }
 
 func TestRecordsThatAreSealedWhereTheyLieOutlastAStormOfFaults(t *testing.T) {
+	t.Parallel()
 	forSeeds(t, seeds(t)/4, nil, func(r *run, d *dice) {
 		r.useExtents(d)
 		r.storm(d, stormFaults())
@@ -34,6 +35,7 @@ func TestRecordsThatAreSealedWhereTheyLieOutlastAStormOfFaults(t *testing.T) {
 }
 
 func TestRecordsThatAreSealedWhereTheyLieOutlastRestores(t *testing.T) {
+	t.Parallel()
 	long.AndWithRace(t)
 	forSeeds(t, seeds(t)/8, onlyWatch, func(r *run, d *dice) {
 		r.useExtents(d)
@@ -43,6 +45,7 @@ func TestRecordsThatAreSealedWhereTheyLieOutlastRestores(t *testing.T) {
 }
 
 func TestRecordsThatAreSealedWhereTheyLieOutlastDeletionsAndThinning(t *testing.T) {
+	t.Parallel()
 	long.AndWithRace(t)
 	forSeeds(t, seeds(t)/12, func(r *run) { r.users = nil }, func(r *run, d *dice) {
 		r.useExtents(d)
@@ -51,6 +54,7 @@ func TestRecordsThatAreSealedWhereTheyLieOutlastDeletionsAndThinning(t *testing.
 }
 
 func TestAnExtentThatWasNeverCommittedGoesWhileItsCrawlRests(t *testing.T) {
+	t.Parallel()
 	long.AndWithRace(t)
 	const rest = 12 * time.Minute // A new leader looks for strays after ten.
 	onlyRest := func(r *run) {

@@ -129,6 +129,7 @@ func (n *newsroom) replays(o *outlet, path string) bool {
 }
 
 func TestEachURLOfAFiniteSiteReplaysOrIsWarnedOf(t *testing.T) {
+	t.Parallel()
 	const slots = 2
 	seeds := uint64(1)
 	if long.Wanted() {

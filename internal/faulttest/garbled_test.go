@@ -9,6 +9,7 @@ import (
 
 // Crawls come to the worker when their holders crash, and it cannot load them.
 func TestCrawlsFinishWhileAWorkersReadsAreGarbledForEver(t *testing.T) {
+	t.Parallel()
 	long.AndWithRace(t)
 	for _, steadily := range []bool{false, true} {
 		t.Run(fmt.Sprint("steadily=", steadily), func(t *testing.T) {

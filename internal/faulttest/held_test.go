@@ -28,6 +28,7 @@ func (n *newsroom) awaitErased(id string) {
 }
 
 func TestADeletedCrawlStaysWhileDamageHidesWhetherAnImportNeedsIt(t *testing.T) {
+	t.Parallel()
 	for _, lost := range []string{"import", "crawl", "records"} {
 		for _, end := range []string{"mend", "delete the import", "discard later", "discard at once"} {
 			t.Run(lost+"/"+end, func(t *testing.T) {
@@ -65,6 +66,7 @@ func TestADeletedCrawlStaysWhileDamageHidesWhetherAnImportNeedsIt(t *testing.T) 
 }
 
 func TestAnImportGetsItsOriginalsOnceDamageIsMendedThatHidThemAtAMove(t *testing.T) {
+	t.Parallel()
 	for _, steps := range []string{"move the crawl", "move the import", "disband and move the import"} {
 		for _, lost := range []string{"import", "crawl"} {
 			t.Run(steps+"/"+lost, func(t *testing.T) {
@@ -92,6 +94,7 @@ func TestAnImportGetsItsOriginalsOnceDamageIsMendedThatHidThemAtAMove(t *testing
 }
 
 func TestADamagedImportKeepsNoSoundOneFromItsOriginals(t *testing.T) {
+	t.Parallel()
 	whenRetired(t, func(n *newsroom) {
 		o := n.open(smallOutlet())
 		originals, _ := n.restoredRun(o)
@@ -109,6 +112,7 @@ func TestADamagedImportKeepsNoSoundOneFromItsOriginals(t *testing.T) {
 }
 
 func TestOnlyItsOwnerLearnsThatACrawlIsHeld(t *testing.T) {
+	t.Parallel()
 	whenRetired(t, func(n *newsroom) {
 		originals, _ := n.importRevisited()
 		n.delete(originals)
@@ -125,6 +129,7 @@ func TestOnlyItsOwnerLearnsThatACrawlIsHeld(t *testing.T) {
 }
 
 func TestTheOperatorsBackupHasEveryFileThatIsStillKept(t *testing.T) {
+	t.Parallel()
 	bothRetentions(t, func(n *newsroom) {
 		o, tenant := n.open(smallOutlet()), n.token
 		first := n.crawl(o, `"name": "first"`)

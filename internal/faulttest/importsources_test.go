@@ -25,6 +25,7 @@ func (n *newsroom) importRevisited() (originals, revisits api.Crawl) {
 }
 
 func TestAnImportWhoseOriginalsAreLostIsDamaged(t *testing.T) {
+	t.Parallel()
 	for _, deleted := range []bool{false, true} {
 		bothRetentions(t, func(n *newsroom) {
 			originals, revisits := n.importRevisited()
@@ -47,6 +48,7 @@ func TestAnImportWhoseOriginalsAreLostIsDamaged(t *testing.T) {
 }
 
 func TestDeletingAnImportWithoutARecordNamesTheFolderOfItsDeletedOriginals(t *testing.T) {
+	t.Parallel()
 	policy := upkeep.DefaultPolicy()
 	policy.KeepEnded = second
 	inNewsroom(t, policy, func(n *newsroom) {
@@ -66,6 +68,7 @@ func TestDeletingAnImportWithoutARecordNamesTheFolderOfItsDeletedOriginals(t *te
 }
 
 func TestImportsOfOneListAtOnceAddEachCaptureOnce(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		for round := range 5 {
 			url := fmt.Sprint("http://old.test/", round)
@@ -95,10 +98,12 @@ func (r *timedRecorder) WriteHeader(status int) {
 }
 
 func TestAnImportsWARCBeginsBeforeItsOriginalsAreFoundAndCanBeContinued(t *testing.T) {
+	t.Parallel()
 	beginsEarlyAndCanBeContinued(t, "/warc?originals=true")
 }
 
 func TestAnImportsTextBeginsBeforeItsOriginalsAreFoundAndCanBeContinued(t *testing.T) {
+	t.Parallel()
 	beginsEarlyAndCanBeContinued(t, "/text")
 }
 
@@ -149,6 +154,7 @@ func beginsEarlyAndCanBeContinued(t *testing.T, output string) {
 }
 
 func TestAKeyThatWasAnsweredWithTheImportUnderWayMakesNoOtherLater(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.offer(map[string]string{"a.warc": foreignRecord("response", "http://old.test/", "", htmlOK+"\r\npage")})
 		first := n.importList(o, "")
@@ -165,6 +171,7 @@ func TestAKeyThatWasAnsweredWithTheImportUnderWayMakesNoOtherLater(t *testing.T)
 }
 
 func TestARepeatedImportPassesOverWhatKeepDaysHasCutFromAFileThatItHas(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		source := n.open(smallOutlet())
 		var before, after api.WebdataPage
@@ -187,6 +194,7 @@ func TestARepeatedImportPassesOverWhatKeepDaysHasCutFromAFileThatItHas(t *testin
 }
 
 func TestAListThatIsImportedAgainBeforeACancelIsBackedUpAddsEachCaptureOnce(t *testing.T) {
+	t.Parallel()
 	for _, backedUp := range []int64{0, 2} {
 		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 			files := map[string]string{}
@@ -222,6 +230,7 @@ func TestAListThatIsImportedAgainBeforeACancelIsBackedUpAddsEachCaptureOnce(t *t
 }
 
 func TestAFileThatIsThinnedAfterItWasListedIsMissedAloudAndComesWithTheNextImport(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		stem, page := fmt.Sprintf("%021d-%015d-a", 1, 0), foreignRecord("response", "http://old.test/", "", htmlOK+"\r\npage")
 		whole := map[string]string{stem + ".warc.gz": page + foreignRecord("response", "http://old.test/more", "", htmlOK+"\r\n")}
@@ -237,6 +246,7 @@ func TestAFileThatIsThinnedAfterItWasListedIsMissedAloudAndComesWithTheNextImpor
 }
 
 func TestMendingAnImportNeitherDoublesNorBlamesOneThatOnlyReliesOnIt(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		files := map[string]string{"a.warc": foreignRecord("response", "http://old.test/", someDigest, htmlOK+"\r\npage")}
 		o := n.offer(files)

@@ -71,6 +71,7 @@ func (r *run) useGateways(d *dice, gateways int) {
 }
 
 func TestNothingIsLostToWhateverAnswersInTheStoresPlace(t *testing.T) {
+	t.Parallel()
 	long.AndWithRace(t)
 	forSeeds(t, seeds(t)/2, nil, func(r *run, d *dice) {
 		gateways := pick(d, 1, 3)
@@ -104,6 +105,7 @@ func TestNothingIsLostToWhateverAnswersInTheStoresPlace(t *testing.T) {
 
 // S3 refuses every request of a machine whose clock is 15 minutes off.
 func TestCrawlsLeaveAWorkerWhoseClockTheStoreRefuses(t *testing.T) {
+	t.Parallel()
 	skewed := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("X-Amz-Request-Id", "1")
 		w.WriteHeader(http.StatusForbidden)

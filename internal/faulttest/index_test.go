@@ -17,6 +17,7 @@ import (
 
 // One reader keeps its cache throughout, while the records move from borrowers' packs to copies, files and volumes.
 func TestTheIndexAgreesWithTheArchiveThroughAStormOfFaults(t *testing.T) {
+	t.Parallel()
 	forSeeds(t, seeds(t)/4, nil, func(r *run, d *dice) {
 		r.upkeep.SealBytes = 2 << 10
 		r.during("the coordinators restart with that policy", func() { r.crash(d, r.coordinators...) })

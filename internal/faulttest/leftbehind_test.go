@@ -10,6 +10,7 @@ import (
 )
 
 func TestAPageThatHasFailedDoesNotWaitBehindWhatIsNew(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.openWithSection(1)
 		n.edit(func() { o.broken["/story/1"] = 403 })
@@ -23,6 +24,7 @@ func TestAPageThatHasFailedDoesNotWaitBehindWhatIsNew(t *testing.T) {
 }
 
 func TestABacklogIsNotQueuedBeyondARunsLimit(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		const watch = onlyNew + `, "limits": {"max_pages": 16}`
 		o := n.openWithSection(400)
@@ -34,6 +36,7 @@ func TestABacklogIsNotQueuedBeyondARunsLimit(t *testing.T) {
 }
 
 func TestABacklogPausesNoRunAndFailsInNone(t *testing.T) {
+	t.Parallel()
 	for _, limit := range []string{`"max_frontier": 12`, `"max_pages_per_host": 12`, `"max_pages_per_domain": 12`, `"max_bytes_per_host": 40000`} {
 		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 			o := n.openWithSection(40)
@@ -49,6 +52,7 @@ func TestABacklogPausesNoRunAndFailsInNone(t *testing.T) {
 }
 
 func TestAShortRunFetchesItsBacklogBesideAPageThatAlwaysFails(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.openWithSection(20)
 		n.crawl(o, onlyNew+`, "limits": {"max_pages": 8}`)
@@ -62,6 +66,7 @@ func TestAShortRunFetchesItsBacklogBesideAPageThatAlwaysFails(t *testing.T) {
 }
 
 func TestABacklogThatIsNotQueuedYetOutlastsItsHolderAndItsRun(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []string{"kill", "suspend", "cancel"} {
 		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 			o := n.openWithSection(30)
@@ -88,6 +93,7 @@ func TestABacklogThatIsNotQueuedYetOutlastsItsHolderAndItsRun(t *testing.T) {
 }
 
 func TestLinksThatAreForbiddenDoNotHideTheRestOfABacklog(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.openWithSection(0)
 		var paths []string
@@ -105,6 +111,7 @@ func TestLinksThatAreForbiddenDoNotHideTheRestOfABacklog(t *testing.T) {
 }
 
 func TestARunThatSavesAllThatItHasQueuedHandsOnTheRest(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.openWithSection(20)
 		for _, path := range stories(1, 20) {
@@ -118,6 +125,7 @@ func TestARunThatSavesAllThatItHasQueuedHandsOnTheRest(t *testing.T) {
 }
 
 func TestOneHostsBacklogDoesNotHideAnothers(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		const watch = onlyNew + `, "scope": {"kind": "any"}`
 		o, other := n.openWithSection(0), n.openWithSection(0)
@@ -134,6 +142,7 @@ func TestOneHostsBacklogDoesNotHideAnothers(t *testing.T) {
 }
 
 func TestADeadHostsBacklogDoesNotUseUpARun(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		const watch = onlyNew + `, "scope": {"kind": "any"}`
 		o, dead := n.openWithSection(0), n.openWithSection(0)
@@ -150,6 +159,7 @@ func TestADeadHostsBacklogDoesNotUseUpARun(t *testing.T) {
 }
 
 func TestAPortThatIsGivenUpTakesNoOtherPortsBacklogWithIt(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		const watch = onlyNew + `, "scope": {"kind": "any"}`
 		o, dead := n.openWithSection(0), n.openWithSection(0)
@@ -169,6 +179,7 @@ func TestAPortThatIsGivenUpTakesNoOtherPortsBacklogWithIt(t *testing.T) {
 }
 
 func TestNewPagesDoNotWaitWhileABacklogIsLookedFor(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.openWithSection(250)
 		n.crawl(o, onlyNew+`, "politeness": {"delay_ms": 0}, "limits": {"max_pages_per_host": 240}`)
@@ -183,6 +194,7 @@ func TestNewPagesDoNotWaitWhileABacklogIsLookedFor(t *testing.T) {
 }
 
 func TestRedirectsThatAreTriedAgainDoNotHoldUpABacklog(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.openWithSection(0)
 		n.links(o, "/about")
@@ -200,6 +212,7 @@ func TestRedirectsThatAreTriedAgainDoNotHoldUpABacklog(t *testing.T) {
 }
 
 func TestARunWhoseLimitIsRaisedFillsItFromItsBacklog(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.openWithSection(800)
 		for _, path := range stories(1, 800) {
@@ -217,6 +230,7 @@ func TestARunWhoseLimitIsRaisedFillsItFromItsBacklog(t *testing.T) {
 }
 
 func TestLinksThatFailAtTheHeadOfABacklogDoNotHoldUpTheRest(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		const watch = onlyNew + `, "scope": {"kind": "any"}, "politeness": {"delay_ms": 0}`
 		o, other := n.openWithSection(0), n.openWithSection(0)

@@ -31,6 +31,7 @@ func (u *user) useList(d *dice) {
 }
 
 func TestCrawlsOfSeedListsAreCompleteAmidAStormOfFaults(t *testing.T) {
+	t.Parallel()
 	long.AndWithRace(t)
 	forSeeds(t, seeds(t)/2, func(r *run) {
 		for _, u := range r.users {
@@ -41,6 +42,7 @@ func TestCrawlsOfSeedListsAreCompleteAmidAStormOfFaults(t *testing.T) {
 
 // Each crawl saves only its seeds, and is about to finish whenever its user adds the next.
 func TestSeedsThatRaceTheFinishAreFetchedOrRefused(t *testing.T) {
+	t.Parallel()
 	long.AndWithRace(t)
 	forSeeds(t, seeds(t)/2, func(r *run) {
 		for _, u := range r.users {
@@ -86,6 +88,7 @@ func (u *user) addSeedsOneByOne(d *dice) {
 }
 
 func TestLimitForEachHostIsExactAmidAStormOfFaults(t *testing.T) {
+	t.Parallel()
 	forSeeds(t, seeds(t)/2, func(r *run) {
 		for _, u := range r.users {
 			if r.dice.chance(0.5) {

@@ -44,6 +44,7 @@ func gotThrough(c api.Crawl) bool {
 }
 
 func TestLaterRunsCarryOnWhereALimitHasStoppedOne(t *testing.T) {
+	t.Parallel()
 	for _, limit := range []string{`"max_seconds": 8`, `"max_pages": 8`, `"max_bytes": 9000`, `"max_pages_per_host": 6`, `"max_pages_per_domain": 6`} {
 		t.Run(strings.Split(limit, `"`)[1], func(t *testing.T) {
 			inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
@@ -67,6 +68,7 @@ func TestLaterRunsCarryOnWhereALimitHasStoppedOne(t *testing.T) {
 }
 
 func TestAPendingLinkThatFailsInALaterRunGetsItsTriesAndNoMore(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.openWithSection(9)
 		n.edit(func() { o.broken = map[string]int{"/story/8": 403, "/story/9": 403} })
@@ -86,6 +88,7 @@ func TestAPendingLinkThatFailsInALaterRunGetsItsTriesAndNoMore(t *testing.T) {
 }
 
 func TestWhatWasAnsweredWithADetourIsAskedForAgain(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.openWithSection(0)
 		n.links(o, "/section", append(stories(1, 4), "/download")...)
@@ -106,6 +109,7 @@ func TestWhatWasAnsweredWithADetourIsAskedForAgain(t *testing.T) {
 }
 
 func TestTheFeedOfASkippedPageIsReadWhileThatIsLinked(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.openWithSection(0)
 		lists := func(feed, path string) {
@@ -130,6 +134,7 @@ func TestTheFeedOfASkippedPageIsReadWhileThatIsLinked(t *testing.T) {
 }
 
 func TestAPageOfACrawlThatWentLessFarHidesNothing(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		for _, earlier := range [][2]string{
 			{"/section", `"scope": {"kind": "page"}`},
@@ -152,6 +157,7 @@ func TestAPageOfACrawlThatWentLessFarHidesNothing(t *testing.T) {
 }
 
 func TestAnArticleThatMovesUpToTheFrontPageIsNotSavedAgain(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		const watch = onlyNew + `, "scope": {"max_depth": 2}`
 		o := n.openWithSection(0)
@@ -165,6 +171,7 @@ func TestAnArticleThatMovesUpToTheFrontPageIsNotSavedAgain(t *testing.T) {
 }
 
 func TestAWatchCarriesOnFromRunsThatHaveBeenPruned(t *testing.T) {
+	t.Parallel()
 	policy := upkeep.DefaultPolicy()
 	policy.KeepEnded, policy.Grace = second, 5*second
 	inNewsroom(t, policy, func(n *newsroom) {
@@ -179,6 +186,7 @@ func TestAWatchCarriesOnFromRunsThatHaveBeenPruned(t *testing.T) {
 }
 
 func TestTheNewsInAFeedGoesBeforeWhatEarlierRunsHaveLeft(t *testing.T) {
+	t.Parallel()
 	for _, limit := range []string{`"max_pages": 16`, `"max_seconds": 12`, `"max_pages_per_host": 10`} {
 		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 			o := n.openWithSection(80)
@@ -195,6 +203,7 @@ func TestTheNewsInAFeedGoesBeforeWhatEarlierRunsHaveLeft(t *testing.T) {
 }
 
 func TestTwoWatchesDoNotSaveAPageWithADeadLinkInTurn(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.openWithSection(3)
 		n.edit(func() { o.broken["/story/3"] = 404 })

@@ -69,6 +69,7 @@ func (n *newsroom) deleteCollection(name string) {
 }
 
 func TestRunsThatKeepDaysHasKeptTakeNoRoomInTheLedger(t *testing.T) {
+	t.Parallel()
 	byAge, byCount := upkeep.DefaultPolicy(), upkeep.DefaultPolicy()
 	byAge.KeepEnded, byCount.MaxEnded = 15*time.Minute, 0
 	for _, policy := range []upkeep.Policy{byAge, byCount} {
@@ -99,6 +100,7 @@ func TestRunsThatKeepDaysHasKeptTakeNoRoomInTheLedger(t *testing.T) {
 }
 
 func TestARunWhoseMarkHasRetiredStaysWithheldUntilItIsReleased(t *testing.T) {
+	t.Parallel()
 	whenRetired(t, func(n *newsroom) {
 		o := n.open(smallOutlet())
 		runs := n.retiredRuns(o, signedIn)
@@ -120,6 +122,7 @@ func TestARunWhoseMarkHasRetiredStaysWithheldUntilItIsReleased(t *testing.T) {
 }
 
 func TestARunWhoseMarkHasRetiredCanBeVerifiedAndDeleted(t *testing.T) {
+	t.Parallel()
 	whenRetired(t, func(n *newsroom) {
 		o := n.open(smallOutlet())
 		runs := n.retiredRuns(o, `"name": "weekly"`)
@@ -144,6 +147,7 @@ func TestARunWhoseMarkHasRetiredCanBeVerifiedAndDeleted(t *testing.T) {
 }
 
 func TestARetiredMarkOutlastsTheLossOfTheCatalogsIndex(t *testing.T) {
+	t.Parallel()
 	whenRetired(t, func(n *newsroom) {
 		o := n.open(smallOutlet())
 		runs := n.retiredRuns(o, onlyNew)
@@ -159,6 +163,7 @@ func TestARetiredMarkOutlastsTheLossOfTheCatalogsIndex(t *testing.T) {
 }
 
 func TestTheLeaderFindsTheMarksOfACollectionThatWasDeletedWhileTheCatalogWasUnreadable(t *testing.T) {
+	t.Parallel()
 	whenRetired(t, func(n *newsroom) {
 		n.retiredRuns(n.open(smallOutlet()), onlyNew)
 		restore := n.loseUnseen("catalog/")

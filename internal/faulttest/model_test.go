@@ -58,6 +58,7 @@ type archivist struct {
 }
 
 func TestThePublicSeesNothingHiddenAndPruningCostsNoLastCapture(t *testing.T) {
+	t.Parallel()
 	seeds := []int{0, 66, 387} // All above 3 have found bugs.
 	if long.Wanted() {
 		seeds = append(seeds, 1, 2, 3, 6, 272, 291, 392)

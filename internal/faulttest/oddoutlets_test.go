@@ -10,6 +10,7 @@ import (
 )
 
 func TestAFeedIsAlwaysFetchedWhateverItsType(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		for _, contentType := range []string{"text/html", "text/plain", "application/octet-stream"} {
 			o := n.open(outlet{special: map[string][2]string{"/feed/": {contentType, `<?xml version="1.0"?><rss><channel></channel></rss>`}}})
@@ -22,6 +23,7 @@ func TestAFeedIsAlwaysFetchedWhateverItsType(t *testing.T) {
 }
 
 func TestALaterRunDoesNotFetchAnArticleByItsAlias(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.open(outlet{special: map[string][2]string{"/": {"text/html", `<a href=/story/1>1</a><a href=/story/1?utm_source=top>1</a>`}}})
 		n.crawl(o, onlyNew)
@@ -31,6 +33,7 @@ func TestALaterRunDoesNotFetchAnArticleByItsAlias(t *testing.T) {
 }
 
 func TestKeepDaysKeepsAnArticleThatWasFirstFoundAsAnEmbed(t *testing.T) {
+	t.Parallel()
 	for _, contentType := range []string{"text/html", "application/pdf"} {
 		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 			o := n.open(outlet{special: map[string][2]string{
@@ -50,6 +53,7 @@ func TestKeepDaysKeepsAnArticleThatWasFirstFoundAsAnEmbed(t *testing.T) {
 }
 
 func TestAWatchFetchesEachNewValueOfATrackingParameterThatAPageHeeds(t *testing.T) {
+	t.Parallel()
 	t.Run("several in one run", func(t *testing.T) { watchOffers(t, "apples pears plums", "cherries") })
 	t.Run("one in each run", func(t *testing.T) { watchOffers(t, "apples", "pears", "plums") })
 }

@@ -15,10 +15,12 @@ import (
 )
 
 func TestCancelHoldsAlthoughWorkersDoNotHearOfIt(t *testing.T) {
+	t.Parallel()
 	orderUnheard(t, (*user).cancel)
 }
 
 func TestRepeatedCancelHoldsAlthoughWorkersDoNotHearOfIt(t *testing.T) {
+	t.Parallel()
 	orderUnheard(t, func(u *user) {
 		u.locked(func() { u.cancelled = true })
 		_, _ = try(u.c, func(ctx context.Context, b *server.Server) (api.Crawl, error) {
@@ -31,6 +33,7 @@ func TestRepeatedCancelHoldsAlthoughWorkersDoNotHearOfIt(t *testing.T) {
 }
 
 func TestSuspendHoldsAlthoughWorkersDoNotHearOfIt(t *testing.T) {
+	t.Parallel()
 	orderUnheard(t, func(u *user) {
 		u.change("suspend", (*crawls.Service).SuspendCrawl)
 		u.locked(func() { u.quiet = append(u.quiet, interval{u.c.now(), never}) })
@@ -40,6 +43,7 @@ func TestSuspendHoldsAlthoughWorkersDoNotHearOfIt(t *testing.T) {
 }
 
 func TestPatchHoldsAlthoughWorkersDoNotHearOfIt(t *testing.T) {
+	t.Parallel()
 	orderUnheard(t, func(u *user) {
 		u.locked(func() { u.emptied = true })
 		u.patch(func(s *crawl.Spec) { s.Scope.Exclude = []string{"."} })
@@ -89,7 +93,6 @@ func orderUnheard(t *testing.T, order func(*user)) {
 		r.users[0].plan, r.users[0].spec.Limits.MaxPages = nil, nil
 		r.web.sites[0].latency = 1100 * ms
 	}
-	t.Parallel()
 	for name, deafen := range deafnesses() {
 		t.Run(name, func(t *testing.T) {
 			forSeeds(t, seeds(t)/4, giantAlone, func(r *run, d *dice) {
@@ -103,6 +106,7 @@ func orderUnheard(t *testing.T, order func(*user)) {
 
 // The other tests count from the answer, which is held back for a holder that is cut off. This counts from the call.
 func TestRequestsStopWithinTwoSecondsOfTheCallToCancel(t *testing.T) {
+	t.Parallel()
 	orderUnheard(t, func(u *user) {
 		u.locked(func() { u.quiet = append(u.quiet, interval{u.c.now(), never}) })
 		u.cancel()
@@ -112,6 +116,7 @@ func TestRequestsStopWithinTwoSecondsOfTheCallToCancel(t *testing.T) {
 // A crawl with a seed list counts its links late, but its holder could not commit them.
 // Only the answer waits for the store, and then says that the cancel is not yet safe.
 func TestCancellingALargeCrawlDoesNotWaitForAStoreThatIsAway(t *testing.T) {
+	t.Parallel()
 	largeAlone := func(r *run) {
 		r.users = r.users[:1]
 		r.users[0].plan, r.users[0].spec.Limits.MaxPages = nil, nil

@@ -33,6 +33,7 @@ func (s *site) outageAt(now time.Duration, robots bool) *siteOutage {
 
 // The judge demands every page, as its site serves it when it is well.
 func TestNoPageIsLostToOutagesOfSitesAmidAStormOfFaults(t *testing.T) {
+	t.Parallel()
 	addOutages := func(r *run) {
 		d := r.dice.split()
 		for _, s := range r.web.sites {
@@ -54,6 +55,7 @@ func TestNoPageIsLostToOutagesOfSitesAmidAStormOfFaults(t *testing.T) {
 
 // Each host then has only its last few pages pending, and robots.txt is all that answers.
 func TestNoPageIsLostWhileSitesServeOnlyRobotsFilesAmidAStormOfFaults(t *testing.T) {
+	t.Parallel()
 	long.AndWithRace(t)
 	addOutages := func(r *run) {
 		d := r.dice.split()

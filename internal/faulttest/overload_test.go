@@ -26,6 +26,7 @@ func (r *run) cpuWait(bearable int) time.Duration {
 // A giant with slow requests could fill four times the slots that the machine can serve.
 // Were it to, the calls between workers would take so long that every loan lapsed.
 func TestWorkersThatAreShortOfCPUGetSlowerAndWasteNothing(t *testing.T) {
+	t.Parallel()
 	long.AndWithRace(t)
 	const bearable, latency = 32, 6 * second
 	const from, judgedFrom, until, recovered = 50 * second, 65 * second, 110 * second, 125 * second
@@ -80,6 +81,7 @@ func TestWorkersThatAreShortOfCPUGetSlowerAndWasteNothing(t *testing.T) {
 // Both giants must want more than their parts while they are judged. They take up to 50 s to find
 // enough links, and the heavier needs enough pages to keep three quarters of all slots until the end.
 func TestGiantsKeepTheirWeightsWhileWorkersAreShortOfCPU(t *testing.T) {
+	t.Parallel()
 	long.AndWithRace(t)
 	const bearable, latency, judgedFrom, until = 32, 6 * second, 60 * second, 100 * second
 	twoGiants := func(r *run) {
@@ -124,6 +126,7 @@ func TestGiantsKeepTheirWeightsWhileWorkersAreShortOfCPU(t *testing.T) {
 // The calls between starved workers take longer than an ordinary loan lasts. Then the holder is lost
 // with its loans open, and the run's own checks show that no host is given away meanwhile.
 func TestALateLoanAbortsNothingWhileWorkersAreStarved(t *testing.T) {
+	t.Parallel()
 	long.AndWithRace(t)
 	const latency, starved, late, punctual, lost = 6 * second, 50 * second, 60 * second, 74 * second, 84 * second
 	oneGiant := func(r *run) {

@@ -15,6 +15,7 @@ import (
 )
 
 func TestNoPageIsLostToAnOutageOfOursThatOutlastsEveryPatience(t *testing.T) {
+	t.Parallel()
 	long.Only(t)
 	troubles := append(outages(), trouble{"no worker reaches the web", func(_ *cluster, d *dice) condition { return cutWeb(d, everyone) }})
 	forSeeds(t, len(troubles), impatient, func(r *run, d *dice) {
@@ -50,6 +51,7 @@ func impatient(r *run) {
 }
 
 func TestNoPageIsLostWhileNoWorkerHasADiskForLongerThanEveryPatience(t *testing.T) {
+	t.Parallel()
 	long.Only(t)
 	withLargePage := func(r *run) {
 		impatient(r)
@@ -76,6 +78,7 @@ func TestNoPageIsLostWhileNoWorkerHasADiskForLongerThanEveryPatience(t *testing.
 }
 
 func TestNoPageIsLostWhileNoWorkerHasMemoryForLongerThanEveryPatience(t *testing.T) {
+	t.Parallel()
 	long.Only(t)
 	forSeeds(t, 2, impatient, func(r *run, _ *dice) {
 		r.sleep(r.users[0].arrival + 10*second)

@@ -76,6 +76,7 @@ func (n *newsroom) awaitDamaged(want ...string) {
 }
 
 func TestABackupGetsWhatKeepDaysHasLeftAndNoRecordTwice(t *testing.T) {
+	t.Parallel()
 	for _, settings := range []string{onlyNew, `"dedup_against": "collection"`, `"weight": 1`} {
 		t.Run(settings, func(t *testing.T) {
 			bothRetentions(t, func(n *newsroom) {
@@ -135,6 +136,7 @@ func TestABackupGetsWhatKeepDaysHasLeftAndNoRecordTwice(t *testing.T) {
 }
 
 func TestABackupGetsTheOriginalsThatAPrunedRunKeepsForLaterOnes(t *testing.T) {
+	t.Parallel()
 	bothRetentions(t, func(n *newsroom) {
 		o := n.open(outlet{listed: 6, articles: 7})
 		var s api.Schedule
@@ -150,6 +152,7 @@ func TestABackupGetsTheOriginalsThatAPrunedRunKeepsForLaterOnes(t *testing.T) {
 }
 
 func TestAPrunedRunsDamageIsListedUntilItIsMendedOrTheRunIsDeleted(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.open(smallOutlet())
 		runs := n.pruneRuns(o, onlyNew, func() {}, func() { o.articles++ })
@@ -175,6 +178,7 @@ func TestAPrunedRunsDamageIsListedUntilItIsMendedOrTheRunIsDeleted(t *testing.T)
 }
 
 func TestDeletingAPrunedRunLeavesWhatOthersNeedOfIt(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.open(smallOutlet())
 		runs := n.pruneRuns(o, onlyNew, func() {}, func() { o.articles++ })
@@ -191,6 +195,7 @@ func TestDeletingAPrunedRunLeavesWhatOthersNeedOfIt(t *testing.T) {
 }
 
 func TestDamageToALentEmbedShowsOnTheRunThatBorrowsIt(t *testing.T) {
+	t.Parallel()
 	bothRetentions(t, func(n *newsroom) {
 		o := n.open(smallOutlet())
 		n.edit(func() { o.broken["/img/1-2.jpg"] = http.StatusForbidden })
@@ -210,6 +215,7 @@ func TestDamageToALentEmbedShowsOnTheRunThatBorrowsIt(t *testing.T) {
 }
 
 func TestAThinnedFileHasTheRequestOfAPOST(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		n.startRenderer()
 		o := n.open(outlet{special: map[string][2]string{"/": {"text/html", "<a href=/posting>Article</a>"}, "/posting": {"text/html", `<script src="/app.js"></script>`}}})

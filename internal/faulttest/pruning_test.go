@@ -24,6 +24,7 @@ func (n *newsroom) publicBodies(url string) (all string) {
 }
 
 func TestKeepDaysNeedNotRecogniseABadPage(t *testing.T) {
+	t.Parallel()
 	page := func(title, text string, times int) string {
 		return "<title>" + title + "</title>" + strings.Repeat(text, times)
 	}
@@ -81,6 +82,7 @@ func TestKeepDaysNeedNotRecogniseABadPage(t *testing.T) {
 }
 
 func TestKeepDaysTakesRepeatsButNoEditionOfAFrontPage(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.open(outlet{listed: 1, articles: 1})
 		edition := func() {
@@ -95,6 +97,7 @@ func TestKeepDaysTakesRepeatsButNoEditionOfAFrontPage(t *testing.T) {
 }
 
 func TestKeepDaysTakesNoReleasedCaptureInFavourOfAWithheldOne(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.open(smallOutlet())
 		var s api.Schedule
@@ -114,6 +117,7 @@ func TestKeepDaysTakesNoReleasedCaptureInFavourOfAWithheldOne(t *testing.T) {
 }
 
 func TestARunLendsNothingThatAnEarlierOneOnlyLinkedTo(t *testing.T) {
+	t.Parallel()
 	for _, status := range []int{http.StatusFound, http.StatusForbidden, http.StatusNotFound} {
 		bothRetentions(t, func(n *newsroom) {
 			o := n.open(outlet{special: map[string][2]string{
@@ -139,6 +143,7 @@ func TestARunLendsNothingThatAnEarlierOneOnlyLinkedTo(t *testing.T) {
 }
 
 func TestARunLendsNothingThatItFetchedForAnotherVersionOfAPage(t *testing.T) {
+	t.Parallel()
 	for name, first := range map[string]string{"failed": onlyNew, "was cut short": onlyNew + `, "limits": {"max_pages": 2}`} {
 		t.Run(name, func(t *testing.T) {
 			bothRetentions(t, func(n *newsroom) {
@@ -166,6 +171,7 @@ func TestARunLendsNothingThatItFetchedForAnotherVersionOfAPage(t *testing.T) {
 }
 
 func TestKeepDaysTakesARedirectOnlyBetweenTwoToTheSamePlace(t *testing.T) {
+	t.Parallel()
 	for middle, left := range map[string]int{"/photo.jpg": 3, "/grey.jpg": 2} {
 		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 			o := n.open(outlet{special: map[string][2]string{"/": {"text/html", `<a href=/get>Photograph</a>`}}})
@@ -182,6 +188,7 @@ func TestKeepDaysTakesARedirectOnlyBetweenTwoToTheSamePlace(t *testing.T) {
 }
 
 func TestAPageKeepsAMendedPictureBehindRedirects(t *testing.T) {
+	t.Parallel()
 	bothRetentions(t, func(n *newsroom) {
 		o := n.open(outlet{special: map[string][2]string{
 			"/":      {"text/html", `<a href=/story>Story</a>`},
@@ -200,6 +207,7 @@ func TestAPageKeepsAMendedPictureBehindRedirects(t *testing.T) {
 }
 
 func TestAPageKeepsAMendedPictureThatTheFrontPageShowsToo(t *testing.T) {
+	t.Parallel()
 	bothRetentions(t, func(n *newsroom) {
 		o := n.open(outlet{special: map[string][2]string{
 			"/":        {"text/html", `<a href=/story>Story</a>`},
@@ -221,6 +229,7 @@ func TestAPageKeepsAMendedPictureThatTheFrontPageShowsToo(t *testing.T) {
 }
 
 func TestKeepDaysReadsAPageInAnyEncoding(t *testing.T) {
+	t.Parallel()
 	wide := func(text string) string { return strings.Join(strings.Split(text, ""), "\x00") + "\x00" }
 	for contentType, texts := range map[string][2]string{
 		"text/html; charset=windows-1251": {"\xef\xeb\xe0\xf2\xe8 \xe7\xe0 \xe2\xf1\xe5 ", "\xe2\xee\xf2 \xf7\xf2\xee \xe1\xfb\xeb\xee "},
@@ -241,6 +250,7 @@ func TestKeepDaysReadsAPageInAnyEncoding(t *testing.T) {
 }
 
 func TestKeepDaysTakesAPageWithAnErrorsStatusOnlyIfItIsRepeated(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.open(outlet{listed: 4, articles: 4, wholeErrors: true})
 		n.pruneRuns(o, `"name": "weekly"`,
@@ -262,6 +272,7 @@ func TestKeepDaysTakesAPageWithAnErrorsStatusOnlyIfItIsRepeated(t *testing.T) {
 }
 
 func TestKeepDaysTakesNoSoundCaptureInFavourOfADamagedOne(t *testing.T) {
+	t.Parallel()
 	for name, harm := range map[string]func(n *newsroom, object store.Object){
 		"lost": func(n *newsroom, object store.Object) { check(n.store.Delete(n.ctx, object.Name)) },
 		"rotten": func(n *newsroom, object store.Object) {
@@ -298,6 +309,7 @@ func TestKeepDaysTakesNoSoundCaptureInFavourOfADamagedOne(t *testing.T) {
 }
 
 func TestAMendedStyleSheetThatCannotBeReadUnlistsNoOtherEmbed(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.open(outlet{special: map[string][2]string{
 			"/":      {"text/html", `<a href=/story>Story</a>`},
@@ -323,6 +335,7 @@ func TestAMendedStyleSheetThatCannotBeReadUnlistsNoOtherEmbed(t *testing.T) {
 }
 
 func TestKeepDaysLeavesASeedsTextThatIsAsShortAsATeaser(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.open(outlet{})
 		says := func(text string) func() {
@@ -336,6 +349,7 @@ func TestKeepDaysLeavesASeedsTextThatIsAsShortAsATeaser(t *testing.T) {
 }
 
 func TestKeepDaysLeavesEachEditionOfASeedWithOneFigureOrIcon(t *testing.T) {
+	t.Parallel()
 	for _, page := range []string{"<table><tr><td>Euro<td>1.0%d</table>", `<p>Risk of fire <i class="level-%d"></i>`} {
 		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 			o := n.open(outlet{})
@@ -350,6 +364,7 @@ func TestKeepDaysLeavesEachEditionOfASeedWithOneFigureOrIcon(t *testing.T) {
 }
 
 func TestKeepDaysLeavesEveryBodyThatNoLaterRunRepeats(t *testing.T) {
+	t.Parallel()
 	bothRetentions(t, func(n *newsroom) {
 		o := n.open(outlet{wholeErrors: true})
 		paths, versions := []string{"/", "/feed/", "/robots.txt", "/pic.jpg", "/refused.jpg", "/busy"}, []int{1, 2, 2, 3, 3, 3}
@@ -380,6 +395,7 @@ func TestKeepDaysLeavesEveryBodyThatNoLaterRunRepeats(t *testing.T) {
 }
 
 func TestKeepDaysTakesRepeatsAlthoughItIsShorterThanTheTimeBetweenRuns(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.open(smallOutlet())
 		n.call("POST /v1/schedules", fmt.Sprintf(`{"cron": "*/5 * * * *", "keep_days": 0.0001, "crawl": {"seeds": [%q], "collection": "news"}}`, o.url("/")), nil)

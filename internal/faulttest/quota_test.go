@@ -15,6 +15,7 @@ import (
 
 // The bound is that of docs/limits.md.
 func TestATenantPassesItsQuotaByThreeSecondsOfFetchingAtMost(t *testing.T) {
+	t.Parallel()
 	forSeeds(t, seeds(t)/4, func(r *run) { r.users = nil }, func(r *run, d *dice) {
 		r.restartWorkers(64 << 20)                  // A frontier in the store would count too.
 		r.users = []*user{newUser(r.cluster, d, 0)} // One that polled would take the pause for a breach.

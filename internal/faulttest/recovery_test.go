@@ -13,14 +13,17 @@ func loseLeader(r *run) {
 
 // The holder's last write may land after the election, and then counts as a sign of life.
 func TestACrawlSavesAgainWithinFiveSecondsOfLosingItsHolderWithTheLeader(t *testing.T) {
+	t.Parallel()
 	loseHolder(t, 5*second, loseLeader)
 }
 
 func TestACrawlSavesAgainWithinThreeSecondsOfLosingItsHolderJustBeforeTheLeader(t *testing.T) {
+	t.Parallel()
 	loseHolder(t, 3*second, func(r *run) { r.sleep(20 * ms); loseLeader(r) })
 }
 
 func TestACrawlSavesAgainWithinThreeSecondsOfLosingItsHolder(t *testing.T) {
+	t.Parallel()
 	loseHolder(t, 3*second, func(*run) {})
 }
 

@@ -9,6 +9,7 @@ import (
 )
 
 func TestAReleasedRunShowsExactlyTheEmbedsThatItHasLeftToAWithheldOne(t *testing.T) {
+	t.Parallel()
 	for _, keepEnded := range []time.Duration{time.Hour, second} {
 		policy := upkeep.DefaultPolicy()
 		policy.KeepEnded, policy.Grace = keepEnded, 5*second

@@ -87,6 +87,7 @@ func (c *cluster) newRenderer(p *process, server *rpctest.Server) (run func() er
 }
 
 func TestSitesThatScriptsBuildAreCompleteAmidAStormOfFaults(t *testing.T) {
+	t.Parallel()
 	forSeeds(t, seeds(t)/4, func(r *run) {
 		r.mu.Lock()
 		r.renderers = pick(r.dice, []string{"r0"}, []string{"r0", "r1"})
@@ -112,6 +113,7 @@ func TestSitesThatScriptsBuildAreCompleteAmidAStormOfFaults(t *testing.T) {
 }
 
 func TestACrawlThatBeginsWhileTheOnlyRendererIsAwayWaitsForIt(t *testing.T) {
+	t.Parallel()
 	forSeeds(t, 1, func(r *run) {
 		r.mu.Lock()
 		r.renderers = []string{"r0"}
@@ -134,6 +136,7 @@ func TestACrawlThatBeginsWhileTheOnlyRendererIsAwayWaitsForIt(t *testing.T) {
 }
 
 func TestNoRenderIsLostToAnOutageOfOursThatOutlastsEveryPatience(t *testing.T) {
+	t.Parallel()
 	long.Only(t)
 	troubles := []trouble{
 		{"the store fails", func(*cluster, *dice) condition { return failStore(everyone) }},

@@ -11,6 +11,7 @@ import (
 
 // Each crawl's depth is raised step by step, and then lifted, unless it has finished by then.
 func TestCrawlsWhoseDepthIsLiftedAreCompleteAmidAStormOfFaults(t *testing.T) {
+	t.Parallel()
 	long.AndWithRace(t)
 	var broughtBack atomic.Int64
 	t.Cleanup(func() {

@@ -23,6 +23,7 @@ func timidCrawl(arrival, delay time.Duration) func(*run) {
 
 // The old disks are as new as the store, so they pass for good ones. But they lack the lease of every worker.
 func TestARestHoldsWhenOldDisksLackTheLeaseThatMadeIt(t *testing.T) {
+	t.Parallel()
 	const delay = 30 * second
 	forSeeds(t, 2, timidCrawl(10*second, delay), func(r *run, d *dice) {
 		r.during("the workers and then the coordinators restart while the store is away", func() {
@@ -58,6 +59,7 @@ func TestARestHoldsWhenOldDisksLackTheLeaseThatMadeIt(t *testing.T) {
 }
 
 func TestTimidCrawlsStartInTimeBesideWorkersThatJoinedWhileTheStoreIsAway(t *testing.T) {
+	t.Parallel()
 	const arrival = 30 * second
 	forSeeds(t, 4, timidCrawl(arrival, 5*second), func(r *run, d *dice) {
 		r.sleep(5 * second)
@@ -73,6 +75,7 @@ func TestTimidCrawlsStartInTimeBesideWorkersThatJoinedWhileTheStoreIsAway(t *tes
 
 // The gate that hears of the change is not the one that heard of the delay, or it hears from another holder.
 func TestIgnoringRobotsLiftsACrawlDelayThroughFaults(t *testing.T) {
+	t.Parallel()
 	long.AndWithRace(t)
 	t.Parallel()
 	const delay = time.Minute
@@ -128,6 +131,7 @@ func newsSites(r *run) {
 }
 
 func TestShortRestsHoldThroughAStormOfFaults(t *testing.T) {
+	t.Parallel()
 	long.AndWithRace(t)
 	forSeeds(t, seeds(t)/2, newsSites, func(r *run, d *dice) {
 		r.storm(d, stormFaults())
@@ -146,6 +150,7 @@ func TestShortRestsHoldThroughAStormOfFaults(t *testing.T) {
 
 // The gate keeps only a minute of it.
 func TestALongDelayHoldsThroughCrashesAndSuspensions(t *testing.T) {
+	t.Parallel()
 	const delay = 3 * time.Minute
 	for name, strike := range map[string]struct {
 		do    func(r *run, d *dice)

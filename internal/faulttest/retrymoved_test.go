@@ -13,6 +13,7 @@ import (
 )
 
 func TestARetryIsNotRefusedBecauseItsCrawlChangesAtTheLastMoment(t *testing.T) {
+	t.Parallel()
 	bothRetentions(t, func(n *newsroom) {
 		o := n.open(smallOutlet())
 		n.edit(func() { o.broken["/story/3"] = http.StatusForbidden })

@@ -33,6 +33,7 @@ type curator struct {
 
 // One site's pages are built by scripts, so its crawls are complete only if the renderer follows revisits.
 func TestNoRevisitLosesItsOriginalAmidDeletionsAndFaults(t *testing.T) {
+	t.Parallel()
 	long.AndWithRace(t)
 	forSeeds(t, seeds(t)/4, func(r *run) { r.users = nil }, (*run).curateAmidFaults)
 }

@@ -60,6 +60,7 @@ func (r *run) awaitReadmission() {
 
 // The victim holds some crawls and borrows from the giant.
 func TestCrawlsLoseNothingToAWorkerThatReachesNoSite(t *testing.T) {
+	t.Parallel()
 	long.AndWithRace(t)
 	forSeeds(t, seeds(t)/2, nil, func(r *run, d *dice) {
 		r.sleep(pick(d, 0, d.between(0, 30*second)))
@@ -75,6 +76,7 @@ func TestCrawlsLoseNothingToAWorkerThatReachesNoSite(t *testing.T) {
 
 // No other worker has made a request, so nothing shows at first that the site is well.
 func TestOnlyCrawlLeavesAHolderThatReachesNoSite(t *testing.T) {
+	t.Parallel()
 	oneSmallCrawl := func(r *run) {
 		u := r.users[1]
 		u.site.hosts, u.arrival, u.plan = 1, 3*second, nil
@@ -94,6 +96,7 @@ func TestOnlyCrawlLeavesAHolderThatReachesNoSite(t *testing.T) {
 
 // The borrowers' answers show that the host is well, so the holder's failures look like the pages' own.
 func TestBorrowersDoNotMakeACutOffHolderBlameThePages(t *testing.T) {
+	t.Parallel()
 	oneWideHost := func(r *run) {
 		u := r.users[0]
 		u.site.hosts, u.site.pages, u.plan = 1, 400, nil
@@ -115,6 +118,7 @@ func TestBorrowersDoNotMakeACutOffHolderBlameThePages(t *testing.T) {
 // Some crawls arrive during the outage, and their seeds have never answered. The outage waits until
 // a site has answered, since before that it is the same as dead seeds.
 func TestNothingFailsWhileNoWorkerReachesAnySite(t *testing.T) {
+	t.Parallel()
 	long.AndWithRace(t)
 	forSeeds(t, seeds(t)/4, nil, func(r *run, d *dice) {
 		r.sleep(d.between(5*second, 30*second))
@@ -136,6 +140,7 @@ func TestNothingFailsWhileNoWorkerReachesAnySite(t *testing.T) {
 
 // The workers that were once answered are gone, and with them what they knew.
 func TestNothingFailsIfWorkersRestartWhileNoSiteIsReached(t *testing.T) {
+	t.Parallel()
 	long.AndWithRace(t)
 	lastingGiant := func(r *run) {
 		u := r.users[0]
@@ -171,6 +176,7 @@ func (r *run) submitDead(d *dice, index, hosts int) *user {
 }
 
 func TestCrawlOfADeadSeedEndsOnAnIdleCluster(t *testing.T) {
+	t.Parallel()
 	// The cluster is new, or has had one crawl.
 	atMostOneCrawl := func(r *run) { r.users = r.users[1 : 1+r.seed%2] }
 	forSeeds(t, seeds(t)/4, atMostOneCrawl, func(r *run, d *dice) {
@@ -184,6 +190,7 @@ func TestCrawlOfADeadSeedEndsOnAnIdleCluster(t *testing.T) {
 }
 
 func TestDeadHostsMakeNoWorkerLookCutOff(t *testing.T) {
+	t.Parallel()
 	oneSlowNeighbour := func(r *run) {
 		u := r.users[1]
 		u.site.hosts, u.arrival, u.plan = 1, 0, nil
@@ -204,6 +211,7 @@ func TestDeadHostsMakeNoWorkerLookCutOff(t *testing.T) {
 }
 
 func TestPromisesHoldWhenRoutesFailInAStorm(t *testing.T) {
+	t.Parallel()
 	cut := func(name string, victims func(*cluster, *dice) func(string) bool) fault {
 		return fault{name, func(c *cluster, d *dice) {
 			c.endure(pick(d, second, 5*second, 15*second, 40*second), cutWeb(d, victims(c, d)))

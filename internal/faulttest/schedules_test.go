@@ -68,6 +68,7 @@ func (r *run) wantLastRunMade(id string) {
 // Three batches of runs are due at once. Just then the leader dies, or has a rival, or the ledger loses what the backup lacks.
 // In a third of the seeds, the leader is often not told that its writes have landed.
 func TestEachRunIsMadeOnceWhateverStrikesWhenItIsDue(t *testing.T) {
+	t.Parallel()
 	forSeeds(t, seeds(t)/2, noUsers, func(r *run, d *dice) {
 		var schedules []api.Schedule
 		for n := range 70 {
@@ -103,6 +104,7 @@ func TestEachRunIsMadeOnceWhateverStrikesWhenItIsDue(t *testing.T) {
 }
 
 func TestRunsThatAreMissedInAnOutageAreMadeUpForByOne(t *testing.T) {
+	t.Parallel()
 	forSeeds(t, 1, noUsers, func(r *run, _ *dice) {
 		id := r.schedule("1-5 0 * * *", 0).ID
 		r.sleep(100*second - r.now())

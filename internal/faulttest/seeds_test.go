@@ -30,6 +30,7 @@ const (
 )
 
 func TestPromisesHoldThroughAStormOfFaults(t *testing.T) {
+	t.Parallel()
 	forSeeds(t, seeds(t), nil, func(r *run, d *dice) {
 		// Storms that leave most kinds of fault out reach states that a mix of all never would.
 		faults := stormFaults()
@@ -43,6 +44,7 @@ func TestPromisesHoldThroughAStormOfFaults(t *testing.T) {
 
 // On a real clock a busy machine may cause a 503, so the waits of lab/e2e ask again. Here nothing excuses one.
 func TestNoCallIsRefusedWithoutAFault(t *testing.T) {
+	t.Parallel()
 	whenAllAreUp := func(r *run) {
 		for _, u := range r.users {
 			u.arrival += 5 * second
@@ -61,6 +63,7 @@ func TestNoCallIsRefusedWithoutAFault(t *testing.T) {
 // A breach of politeness shows only if a request is open, or resting, at the very
 // moment when its host changes hands. Slow sites and timid crawls make that the rule.
 func TestTimidCrawlsStayPoliteWhenLendersAndLeadersFail(t *testing.T) {
+	t.Parallel()
 	slowDown := func(r *run) {
 		giant, crowded := r.web.sites[0], r.web.sites[3]
 		giant.pages, giant.latency = 150, 3*second
@@ -84,6 +87,7 @@ func TestTimidCrawlsStayPoliteWhenLendersAndLeadersFail(t *testing.T) {
 // A repacked copy is named a minute ahead. Only crawls that stay unsealed for longer
 // see the floor pass it, and then have nothing but their logs to keep it alive.
 func TestSlowCrawlsKeepTheirPagesThroughMinutesOfRepacking(t *testing.T) {
+	t.Parallel()
 	slowDown := func(r *run) {
 		for _, s := range r.web.sites {
 			s.pages, s.hosts, s.latency = 80, 5, 2*second
@@ -123,6 +127,7 @@ func (r *run) storm(d *dice, menu []fault) {
 const maxCalls = 120
 
 func TestOutageEvictsNobodyAndEndsWithoutAStorm(t *testing.T) {
+	t.Parallel()
 	forTroubles(t, outages(), func(r *run, d *dice, tr trouble) {
 		r.sleep(d.between(3*second, 20*second))
 		r.during(tr.name, func() { r.endure(pick(d, 4*second, 10*second, 30*second), tr.draw(r.cluster, d)) })
@@ -141,6 +146,7 @@ func TestOutageEvictsNobodyAndEndsWithoutAStorm(t *testing.T) {
 }
 
 func TestWorkerThatIsStoppedWhileTheLedgerStallsStillHandsOver(t *testing.T) {
+	t.Parallel()
 	long.AndWithRace(t)
 	forSeeds(t, 2, nil, func(r *run, d *dice) {
 		r.sleep(15 * second)
@@ -188,6 +194,7 @@ func (r *run) judgeCalls() {
 }
 
 func TestCrawlsFinishWhileAGreyFailureLasts(t *testing.T) {
+	t.Parallel()
 	forTroubles(t, greyFailures(), func(r *run, d *dice, tr trouble) {
 		r.sleep(d.between(0, 15*second))
 		r.during(tr.name, func() {
@@ -202,6 +209,7 @@ func TestCrawlsFinishWhileAGreyFailureLasts(t *testing.T) {
 
 // No worker can be blamed then, and a new gate must hear from every one.
 func TestCrawlsFinishWhileMostWorkersCannotReachTheLeader(t *testing.T) {
+	t.Parallel()
 	forSeeds(t, seeds(t)/4, nil, func(r *run, d *dice) {
 		r.sleep(d.between(0, 15*second))
 		r.during("most workers cannot reach the leader", func() {
@@ -219,6 +227,7 @@ func TestCrawlsFinishWhileMostWorkersCannotReachTheLeader(t *testing.T) {
 
 // Most seeds collect without grace, so the floor is never more than seconds behind a slow commit.
 func TestCollectorSeldomOvertakesASlowLedger(t *testing.T) {
+	t.Parallel()
 	forSeeds(t, seeds(t)/4, nil, func(r *run, d *dice) {
 		r.during("the ledger is slow", func() {
 			defer r.impose(condition{ledger: func(_ string, f *ledgertest.Faults) { f.Delay = 400 * ms }})()
@@ -233,6 +242,7 @@ func TestCollectorSeldomOvertakesASlowLedger(t *testing.T) {
 }
 
 func TestGarbageIsCollectedAlthoughTheOtherCoordinatorsDoNotAnswerTheLeader(t *testing.T) {
+	t.Parallel()
 	forSeeds(t, seeds(t)/4, nil, func(r *run, _ *dice) {
 		var asked atomic.Bool
 		defer r.impose(dropCalls(func(_, _, method string) bool {
@@ -274,7 +284,6 @@ func forTroubles(t *testing.T, troubles []trouble, test func(*run, *dice, troubl
 // forSeeds runs a scenario. Before any crawl is submitted, adjust may change the
 // sites and the users, unless it is nil.
 func forSeeds(t *testing.T, n int, adjust func(*run), scenario func(*run, *dice)) {
-	t.Parallel()
 	first, _ := strconv.Atoi(os.Getenv("FAIRSHARE_FIRST")) // zero, unless new seeds are wanted
 	for seed := first; seed < first+n; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

@@ -17,6 +17,7 @@ func (r *run) holderOf(u *user) string {
 }
 
 func TestAGiantKeepsItsShareThoughItsHoldersAreCutOff(t *testing.T) {
+	t.Parallel()
 	long.AndWithRace(t)
 	cut := func(node string) condition {
 		return dropCalls(func(from, to, _ string) bool { return from == node || to == node }, true)
@@ -30,12 +31,14 @@ func refuseSites(node string) condition {
 
 // Its hosts rest until it has moved, so it seems to want nothing.
 func TestAGiantKeepsItsShareThoughItsHoldersReachNoSite(t *testing.T) {
+	t.Parallel()
 	long.AndWithRace(t)
 	strikeHolders(t, [3]int{1, 2, 3}, refuseSites)
 }
 
 // The others have little to repay it with.
 func TestAGiantWithMostOfTheSlotsKeepsItsShareThoughItsHoldersReachNoSite(t *testing.T) {
+	t.Parallel()
 	long.AndWithRace(t)
 	strikeHolders(t, [3]int{1, 10, 1}, refuseSites)
 }

@@ -29,6 +29,7 @@ func (r *run) starveWorkers(wait, until time.Duration) {
 }
 
 func TestTheCrawlsOfAStarvedWorkerThatIsLostMoveWithinTheStatedLease(t *testing.T) {
+	t.Parallel()
 	long.Only(t)
 	const lost, until = 20 * second, 35 * second
 	oneLongCrawl := func(r *run) {
@@ -57,6 +58,7 @@ func TestTheCrawlsOfAStarvedWorkerThatIsLostMoveWithinTheStatedLease(t *testing.
 
 // Each call of a worker waits for its CPU several times. The crawl is admitted all the same, so it has no place in a queue to show.
 func TestACrawlThatIsAdmittedStartsInTimeOnStarvedWorkers(t *testing.T) {
+	t.Parallel()
 	long.Only(t)
 	const wait, arrival, until = 800 * ms, 20 * second, 40 * second
 	forSeeds(t, 1, arriveAt(2, arrival, arrival+ms), func(r *run, _ *dice) {

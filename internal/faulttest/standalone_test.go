@@ -51,6 +51,7 @@ func (n *newsroom) wantInDownload(o *outlet, id, path string) {
 }
 
 func TestADownloadThatStandsAloneHasTheEmbedsOnWhichItsRunRelies(t *testing.T) {
+	t.Parallel()
 	for _, settings := range []string{onlyNew, onlyNew + `, "dedup_against": "collection"`} {
 		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 			o := n.open(outlet{listed: 3, articles: 2})

@@ -71,6 +71,7 @@ func storeOutage(d *dice) condition {
 }
 
 func TestACrawlThatRestsGetsAStandby(t *testing.T) {
+	t.Parallel()
 	resting := func(r *run) {
 		oneLargeCrawl(r)
 		u := r.users[0]
@@ -88,6 +89,7 @@ func TestACrawlThatRestsGetsAStandby(t *testing.T) {
 }
 
 func TestACrawlFetchesOnThoughItLosesTwoHoldersWhileTheStoreIsAway(t *testing.T) {
+	t.Parallel()
 	forSeeds(t, seeds(t)/4, oneLargeCrawl, func(r *run, d *dice) {
 		r.awaitSpill(r.users[0])
 		r.during("the store is away, and holders are lost", func() {
@@ -107,6 +109,7 @@ func TestACrawlFetchesOnThoughItLosesTwoHoldersWhileTheStoreIsAway(t *testing.T)
 }
 
 func TestACrawlFetchesOnThoughItsHolderAndStandbyLoseTheirLeasesWhileTheStoreIsAway(t *testing.T) {
+	t.Parallel()
 	forSeeds(t, seeds(t)/4, oneLargeCrawl, func(r *run, d *dice) {
 		r.awaitSpill(r.users[0])
 		r.during("the store is away, and both are cut from the coordinators", func() {
@@ -125,6 +128,7 @@ func TestACrawlFetchesOnThoughItsHolderAndStandbyLoseTheirLeasesWhileTheStoreIsA
 
 // Its max_slots keep it from ever making up for that.
 func TestACrawlFetchesOnThoughItsHolderAndStandbyDieWhileTheStoreIsAway(t *testing.T) {
+	t.Parallel()
 	long.Only(t)
 	forSeeds(t, 1, oneLargeCrawl, func(r *run, _ *dice) {
 		r.awaitSpill(r.users[0])
@@ -150,6 +154,7 @@ func TestACrawlFetchesOnThoughItsHolderAndStandbyDieWhileTheStoreIsAway(t *testi
 }
 
 func TestAStandbyGivesACrawlUpIfItIsCutFromTheStoreButNotForOneLongUpload(t *testing.T) {
+	t.Parallel()
 	long.AndWithRace(t)
 	forSeeds(t, 2, oneLargeCrawl, func(r *run, _ *dice) {
 		u, cut := r.users[0], r.seed%2 == 0
@@ -177,6 +182,7 @@ func TestAStandbyGivesACrawlUpIfItIsCutFromTheStoreButNotForOneLongUpload(t *tes
 }
 
 func TestACrawlLeavesAHolderThatReachesNoSiteWhileTheStoreIsAway(t *testing.T) {
+	t.Parallel()
 	long.AndWithRace(t)
 	twoCrawls := func(r *run) {
 		other := r.users[1]
@@ -207,6 +213,7 @@ func TestACrawlLeavesAHolderThatReachesNoSiteWhileTheStoreIsAway(t *testing.T) {
 
 // A worker sends a slow store a pack only every few seconds, and a crawl that has wound down must not wait for that.
 func TestAHandOverWaitsOnlyForItsOwnUploadsToASlowStore(t *testing.T) {
+	t.Parallel()
 	long.AndWithRace(t)
 	const upload = second
 	forSeeds(t, 1, oneLargeCrawl, func(r *run, d *dice) {
@@ -235,6 +242,7 @@ func TestAHandOverWaitsOnlyForItsOwnUploadsToASlowStore(t *testing.T) {
 }
 
 func TestACrawlFetchesOnWhileItsHolderDrainsAndUploadsHang(t *testing.T) {
+	t.Parallel()
 	long.AndWithRace(t)
 	forSeeds(t, max(2, seeds(t)/4), oneLargeCrawl, func(r *run, d *dice) {
 		r.upkeep.Grace = time.Minute // Otherwise the collector overtakes a commit that hangs.
@@ -272,6 +280,7 @@ func TestACrawlFetchesOnWhileItsHolderDrainsAndUploadsHang(t *testing.T) {
 }
 
 func TestAGiantKeepsItsBorrowersThroughALongOutageOfTheStore(t *testing.T) {
+	t.Parallel()
 	giant := func(r *run) {
 		oneLargeCrawl(r)
 		u := r.users[0]
@@ -295,6 +304,7 @@ func TestAGiantKeepsItsBorrowersThroughALongOutageOfTheStore(t *testing.T) {
 
 // The other storms' crawls are mostly too short for a standby, or their workers too small.
 func TestPromisesHoldWhenStandbysTakeOver(t *testing.T) {
+	t.Parallel()
 	lengthen := func(r *run) {
 		for _, s := range r.web.sites {
 			s.pages, s.hosts, s.latency = 200, 5, 500*ms

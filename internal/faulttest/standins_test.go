@@ -17,6 +17,7 @@ import (
 )
 
 func TestKeepDaysTakesNothingInFavourOfACrawlOutsideItsSchedule(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.open(smallOutlet())
 		var s api.Schedule
@@ -35,6 +36,7 @@ func TestKeepDaysTakesNothingInFavourOfACrawlOutsideItsSchedule(t *testing.T) {
 }
 
 func TestKeepDaysTakesNoPublicCaptureInFavourOfABlockedOne(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.open(smallOutlet())
 		n.call("POST /v1/blocks", fmt.Sprintf(`{"url": %q, "match": "host", "from": "200001010012"}`, o.url("/")), nil)
@@ -45,6 +47,7 @@ func TestKeepDaysTakesNoPublicCaptureInFavourOfABlockedOne(t *testing.T) {
 }
 
 func TestALinkToAPrunedCaptureShowsTheSameVersion(t *testing.T) {
+	t.Parallel()
 	for _, path := range []string{"/", "/story/1"} {
 		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 			o := n.open(outlet{listed: 1, articles: 1})
@@ -67,6 +70,7 @@ func TestALinkToAPrunedCaptureShowsTheSameVersion(t *testing.T) {
 }
 
 func TestTheExactLinkOfAnEmbedsErrorShowsItAlthoughALaterRunHasTheEmbed(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		const path = "/img/1-1.jpg"
 		o := n.openWithSection(1)
@@ -83,6 +87,7 @@ func TestTheExactLinkOfAnEmbedsErrorShowsItAlthoughALaterRunHasTheEmbed(t *testi
 }
 
 func TestKeepDaysLeavesTheOnlyEditionOfAFeedThatLacksAnItem(t *testing.T) {
+	t.Parallel()
 	const item = "<item><link>/advice</link></item>"
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.open(outlet{})
@@ -98,6 +103,7 @@ func TestKeepDaysLeavesTheOnlyEditionOfAFeedThatLacksAnItem(t *testing.T) {
 }
 
 func TestKeepDaysLeavesTheEditionThatLacksSomethingOrFirstHasIt(t *testing.T) {
+	t.Parallel()
 	const notice, member = "<p>Do not drink the water. <a href=/advice>Our advice</a>", "<a href=/advice>Our advice</a>"
 	for _, editions := range [][3]string{{notice, "", notice}, {"", "", notice}, {member, "", member}, {"", member, ""}, {"120 dead", "12 dead", "12 dead"}} {
 		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
@@ -125,6 +131,7 @@ func (n *newsroom) restoredRun(o *outlet) (originals, revisits api.Crawl) {
 }
 
 func TestAnImportedRevisitKeepsItsOriginalInACrawl(t *testing.T) {
+	t.Parallel()
 	for _, steps := range []string{"delete", "move", "move delete", "part", "lend delete"} {
 		bothRetentions(t, func(n *newsroom) {
 			o := n.open(smallOutlet())
@@ -162,6 +169,7 @@ func TestAnImportedRevisitKeepsItsOriginalInACrawl(t *testing.T) {
 }
 
 func TestAnImportThatHasNotEndedKeepsItsOriginals(t *testing.T) {
+	t.Parallel()
 	bothRetentions(t, func(n *newsroom) {
 		originals := n.imported("a.warc", foreignRecord("response", "http://old.test/", someDigest, htmlOK+"\r\npage"))
 		revisits := n.importList(n.offer(map[string]string{
@@ -180,6 +188,7 @@ func TestAnImportThatHasNotEndedKeepsItsOriginals(t *testing.T) {
 }
 
 func TestDeletingACrawlReadsOnlyTheRevisitsThatItMayLendTo(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		record := func(kind string, i int) string {
 			return foreignRecord(kind, fmt.Sprint("http://old.test/", i), fmt.Sprintf("WARC-Payload-Digest: sha1:%x\r\n", sha1.Sum(fmt.Append(nil, i))), htmlOK+"\r\n")
@@ -210,6 +219,7 @@ func TestDeletingACrawlReadsOnlyTheRevisitsThatItMayLendTo(t *testing.T) {
 }
 
 func TestACrawlLendsNoOriginalThatAnotherInTheCollectionHas(t *testing.T) {
+	t.Parallel()
 	bothRetentions(t, func(n *newsroom) {
 		o := n.open(smallOutlet())
 		originals, _ := n.restoredRun(o)
@@ -221,6 +231,7 @@ func TestACrawlLendsNoOriginalThatAnotherInTheCollectionHas(t *testing.T) {
 }
 
 func TestAnImportedRevisitKeepsItsOriginalAfterTheirCollectionIsDeleted(t *testing.T) {
+	t.Parallel()
 	bothRetentions(t, func(n *newsroom) {
 		originals, revisits := n.importRevisited()
 		n.call("DELETE /v1/collections/news", "", nil)
@@ -236,6 +247,7 @@ func TestAnImportedRevisitKeepsItsOriginalAfterTheirCollectionIsDeleted(t *testi
 }
 
 func TestACrawlLendsOriginalsAfterItsCollectionIsDeleted(t *testing.T) {
+	t.Parallel()
 	bothRetentions(t, func(n *newsroom) {
 		o := n.open(smallOutlet())
 		originals, revisits := n.restoredRun(o)
@@ -253,6 +265,7 @@ func TestACrawlLendsOriginalsAfterItsCollectionIsDeleted(t *testing.T) {
 }
 
 func TestACrawlLendsOriginalsToAnImportThatIsDamaged(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.open(smallOutlet())
 		originals, revisits := n.restoredRun(o)
@@ -266,6 +279,7 @@ func TestACrawlLendsOriginalsToAnImportThatIsDamaged(t *testing.T) {
 }
 
 func TestDeletingFreesRoomBesideARunningCrawlOfAnotherSite(t *testing.T) {
+	t.Parallel()
 	bothRetentions(t, func(n *newsroom) {
 		old, other := n.crawl(n.open(smallOutlet()), `"name": "old"`), n.open(outlet{listed: 40, articles: 40})
 		running := n.submit(other, onlyNew+`, "politeness": {"delay_ms": 20000}`)
@@ -291,6 +305,7 @@ func TestDeletingFreesRoomBesideARunningCrawlOfAnotherSite(t *testing.T) {
 }
 
 func TestARunningCrawlKeepsTheEmbedsOfADeletedOneThatItHasFoundBeforeItYields(t *testing.T) {
+	t.Parallel()
 	bothRetentions(t, func(n *newsroom) {
 		o := n.open(outlet{listed: 30, articles: 2, shared: 3})
 		old := n.crawl(o, onlyNew)
@@ -306,6 +321,7 @@ func TestARunningCrawlKeepsTheEmbedsOfADeletedOneThatItHasFoundBeforeItYields(t 
 }
 
 func TestKeepDaysLeavesBothNeighboursOfAnEditionThatLacksALink(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		const link = "<a href=/advice>Our advice</a>"
 		o := n.open(outlet{})

@@ -15,6 +15,7 @@ import (
 
 // Some of the crawls are placed on the dead worker, and the new gate never hears from it.
 func TestCrawlsStartInTimeWhenAWorkerIsLostWithTheLeader(t *testing.T) {
+	t.Parallel()
 	const lostAt, election, startWithin = 10 * second, 700 * ms, 2 * second
 	arriveMeanwhile := func(r *run) {
 		r.users = r.users[:4]
@@ -38,6 +39,7 @@ func TestCrawlsStartInTimeWhenAWorkerIsLostWithTheLeader(t *testing.T) {
 }
 
 func TestCrawlsStartInTimeOnWorkersThatReachOnlyTheOtherCoordinators(t *testing.T) {
+	t.Parallel()
 	const cutAt, cutFor, startWithin = 10 * second, 8 * second, 2 * second
 	arriveMeanwhile := func(r *run) {
 		r.users = r.users[:4]
@@ -97,6 +99,7 @@ func (r *run) blindNextHolder(cut route) {
 }
 
 func TestCrawlsStartInTimeBesideAWorkerWhoseConnectionsAreRefused(t *testing.T) {
+	t.Parallel()
 	forSeeds(t, seeds(t)/4, arriveAt(2, 11*second, 12*second), func(r *run, _ *dice) {
 		r.sleep(10 * second)
 		r.blindNextHolder(refusing)
@@ -106,6 +109,7 @@ func TestCrawlsStartInTimeBesideAWorkerWhoseConnectionsAreRefused(t *testing.T) 
 
 // Its packets vanish, so nothing fails until a connection times out after 10 s.
 func TestCrawlsStartInTimeBesideAWorkerThatReachesNoSite(t *testing.T) {
+	t.Parallel()
 	forSeeds(t, seeds(t)/4, arriveAt(2, 11*second, 12*second), func(r *run, _ *dice) {
 		r.sleep(10 * second)
 		r.blindNextHolder(dropping)
@@ -114,10 +118,12 @@ func TestCrawlsStartInTimeBesideAWorkerThatReachesNoSite(t *testing.T) {
 }
 
 func TestCrawlsStartInTimeWhileCoordinatorsBootstrapWithASlowStore(t *testing.T) {
+	t.Parallel()
 	bootstrapWithSlowStore(t, 500*ms, func(r *run) { r.judgeStarts(2 * second) })
 }
 
 func TestCrawlsStartInTimeWhileCoordinatorsBootstrapWithAVerySlowStore(t *testing.T) {
+	t.Parallel()
 	bootstrapWithSlowStore(t, 1500*ms, func(r *run) {
 		var breach error
 		log, u := r.web.requests(), r.users[1]
@@ -149,6 +155,7 @@ func bootstrapWithSlowStore(t *testing.T, delay time.Duration, judge func(*run))
 
 // Each call needs several requests, by which its gateway proves to be the cluster's, and so most tries fail.
 func TestCrawlsStartInTimeWhileCoordinatorsBootstrapWithAStoreThatFailsAThirdOfRequests(t *testing.T) {
+	t.Parallel()
 	const restartAt = 60 * second
 	fails := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("X-Amz-Request-Id", "1")
@@ -183,6 +190,7 @@ func TestCrawlsStartInTimeWhileCoordinatorsBootstrapWithAStoreThatFailsAThirdOfR
 }
 
 func TestCrawlsStartInTimeWhenAWorkerIsLostWhileCoordinatorsRestart(t *testing.T) {
+	t.Parallel()
 	forSeeds(t, 1, arriveAt(2, 10*second+ms, 10*second+100*ms), func(r *run, _ *dice) {
 		r.sleep(10 * second)
 		r.during("the coordinators restart, and a worker is lost", func() {
@@ -201,6 +209,7 @@ func TestCrawlsStartInTimeWhenAWorkerIsLostWhileCoordinatorsRestart(t *testing.T
 }
 
 func TestAnOrphanResumesInTimeThoughItsNextHolderIsCutFromTheStore(t *testing.T) {
+	t.Parallel()
 	const lostAt, resumeWithin = 10 * second, timing.LeaseTTL + 5*second
 	oneSteadyCrawl := func(r *run) {
 		r.users = r.users[:1]

@@ -13,6 +13,7 @@ import (
 // Putting copies of the disks back outlasts an ordinary lease, but not a starved worker's. The copies
 // pass for good ones, and their inventory lacks the host that it is asking.
 func TestOldDisksGiveAwayNoHostThatAStarvedWorkerIsAsking(t *testing.T) {
+	t.Parallel()
 	long.AndWithRace(t)
 	const first, copied, stopped = 40 * second, 41 * second, 44 * second
 	twoCrawlsOfOneHost := func(r *run) {

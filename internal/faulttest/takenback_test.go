@@ -40,6 +40,7 @@ func (n *newsroom) noteLedger() (takeBack func()) {
 }
 
 func TestADeletedCrawlThatComesBackWithoutItsFilesWarnsAndIsNotReliedOn(t *testing.T) {
+	t.Parallel()
 	bothRetentions(t, func(n *newsroom) {
 		o := n.open(smallOutlet())
 		old := n.crawl(o, onlyNew)

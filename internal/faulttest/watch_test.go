@@ -22,6 +22,7 @@ const onlyNew = `"only_new": {}`
 func smallOutlet() outlet { return outlet{listed: 2, images: 2, shared: 1, articles: 3} }
 
 func TestARunFetchesOnlyWhatIsNew(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.open(smallOutlet())
 		tenant := n.token
@@ -51,6 +52,7 @@ func TestARunFetchesOnlyWhatIsNew(t *testing.T) {
 }
 
 func TestAJSONFeedIsFetchedByEveryRunAndAnIgnoredTrackingParameterMakesNoArticleNew(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.open(smallOutlet())
 		for _, run := range [][3]string{
@@ -82,6 +84,7 @@ func TestAJSONFeedIsFetchedByEveryRunAndAnIgnoredTrackingParameterMakesNoArticle
 }
 
 func TestWhatFailedIsTriedByLaterRunsAlthoughNoLinkLeadsThereAnyMore(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.open(smallOutlet())
 		n.edit(func() {
@@ -101,6 +104,7 @@ func TestWhatFailedIsTriedByLaterRunsAlthoughNoLinkLeadsThereAnyMore(t *testing.
 }
 
 func TestArticlesThatALimitOrACancelCutShortAreCompleted(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.open(outlet{listed: 1, images: 30, articles: 1})
 		for range 2 {
@@ -122,6 +126,7 @@ func TestArticlesThatALimitOrACancelCutShortAreCompleted(t *testing.T) {
 }
 
 func TestPagesRenderFromScriptsThatTheCollectionHas(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		n.startRenderer()
 		const rendered = onlyNew + `, "render": "all"`
@@ -164,6 +169,7 @@ func (n *newsroom) awaitThinned(c api.Crawl) {
 }
 
 func TestAMaintenancePageCostsNoDeduplicationAgainstTheCollection(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		const dedup = `"dedup_against": "collection"`
 		o := n.open(smallOutlet())
@@ -187,6 +193,7 @@ func TestAMaintenancePageCostsNoDeduplicationAgainstTheCollection(t *testing.T) 
 }
 
 func TestAnyRunCanBeDeletedAndWhatLaterOnesNeedOfItStays(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(2) {
 		policy := upkeep.DefaultPolicy()
 		policy.KeepEnded, policy.Grace = []time.Duration{second, time.Hour}[seed], 5*second
@@ -232,6 +239,7 @@ func (n *newsroom) awaitCaptures(url string, want int) {
 }
 
 func TestRunsThatAreMovedApartReplayWhole(t *testing.T) {
+	t.Parallel()
 	for _, retired := range []bool{false, true} {
 		policy := upkeep.DefaultPolicy()
 		if policy.KeepEnded, policy.Grace = time.Hour, 5*second; retired {
@@ -271,6 +279,7 @@ func TestRunsThatAreMovedApartReplayWhole(t *testing.T) {
 }
 
 func TestARunThatIsMovedWhileItRunsReplaysWhole(t *testing.T) {
+	t.Parallel()
 	long.Only(t)
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		n.call("POST /v1/collections", `{"name": "other", "access": "public"}`, nil)
@@ -302,6 +311,7 @@ func TestARunThatIsMovedWhileItRunsReplaysWhole(t *testing.T) {
 }
 
 func TestKeepDaysKeepsTheEmbedThatALaterRunFetchedForAnArticle(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.open(smallOutlet())
 		n.edit(func() { o.broken = map[string]int{"/img/3-1.jpg": 403, "/img/3-2.jpg": 403} })
@@ -333,6 +343,7 @@ func (n *newsroom) awaitEmpty() {
 
 // The full size is FAIRSHARE_WATCH="200 168": so many outlets and hours, every 15 minutes, with runs kept for a day. Otherwise a day has 12 minutes, and a run each minute.
 func TestOutletsAreWatchedThroughCrashesAndEachArticleIsSavedOnceAndWhole(t *testing.T) {
+	t.Parallel()
 	long.Only(t)
 	count, hours, every, day, shape := 4, 0, time.Minute, 12*time.Minute, outlet{listed: 5, images: 6, shared: 8, articles: 2}
 	length, policy := 3*day, upkeep.DefaultPolicy()

@@ -11,6 +11,7 @@ import (
 )
 
 func TestAWatchFollowsItsSeedsScriptToItsHomeInEachRun(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		n.restart("r0")
 		o := n.openWithSection(0)
@@ -26,6 +27,7 @@ func TestAWatchFollowsItsSeedsScriptToItsHomeInEachRun(t *testing.T) {
 }
 
 func TestAWatchFetchesItsSeedsDataAgainWhateverItsType(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o, page := n.openWithSection(0), ""
 		n.edit(func() {
@@ -44,6 +46,7 @@ func TestAWatchFetchesItsSeedsDataAgainWhateverItsType(t *testing.T) {
 }
 
 func TestTheFeedOfASkippedPageIsReadIfItListsOnlyOneDocument(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.openWithSection(0)
 		n.links(o, "/section", "/gazette")
@@ -59,6 +62,7 @@ func TestTheFeedOfASkippedPageIsReadIfItListsOnlyOneDocument(t *testing.T) {
 }
 
 func TestAWatchTriesAFailureAgainAfterItsRunIsPruned(t *testing.T) {
+	t.Parallel()
 	policy := upkeep.DefaultPolicy()
 	policy.KeepEnded, policy.Grace = second, 5*second
 	inNewsroom(t, policy, func(n *newsroom) {

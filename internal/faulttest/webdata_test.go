@@ -42,6 +42,7 @@ func (n *newsroom) follow(link string, seen map[string]int) (failed string) {
 }
 
 func TestTheLastPageOfAListThatLackedUnsealedFilesComesOnceTheyAreSealed(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.open(smallOutlet())
 		first := n.crawl(o, `"name": "first"`)
@@ -64,6 +65,7 @@ func TestTheLastPageOfAListThatLackedUnsealedFilesComesOnceTheyAreSealed(t *test
 }
 
 func TestTheLastPageOfAListThatLackedDamagedFilesComesOnceTheyAreMended(t *testing.T) {
+	t.Parallel()
 	policy := upkeep.DefaultPolicy()
 	policy.KeepEnded = second
 	inNewsroom(t, policy, func(n *newsroom) {
@@ -93,6 +95,7 @@ func TestTheLastPageOfAListThatLackedDamagedFilesComesOnceTheyAreMended(t *testi
 }
 
 func TestABackupOfNewFilesMissesNoImportedOneThatIsShownLate(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		files, seen, last := map[string]string{}, map[string]int{}, time.Now()
 		for i := range 10 {

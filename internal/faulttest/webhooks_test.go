@@ -110,6 +110,7 @@ func (r *run) subscribe(hosts ...string) {
 
 // Every user has a receiver of each kind. They are mended only when all crawls have ended, and in half the seeds have left the ledger.
 func TestEveryReceiverGetsEveryChangeOfStateAndOnlyItsOwnFailureDelaysIt(t *testing.T) {
+	t.Parallel()
 	hosts := []string{"well", "flaky", "slow", "silent", "refusing"}
 	forSeeds(t, seeds(t)/4, func(r *run) { r.subscribe(hosts...) }, func(r *run, d *dice) {
 		r.storm(d, append(stormFaults(), slices.Repeat([]fault{{"the leader crashes", func(c *cluster, d *dice) { c.crash(d, c.leading()...) }}}, 5)...))
@@ -140,6 +141,7 @@ func TestEveryReceiverGetsEveryChangeOfStateAndOnlyItsOwnFailureDelaysIt(t *test
 
 // Crawls finish while the store backs up nothing, and then finish again on a ledger that has lost that.
 func TestNoReceiverHearsOfAChangeThatARestoreUndoes(t *testing.T) {
+	t.Parallel()
 	onlyWatch := func(r *run) {
 		for _, u := range r.users {
 			u.arrival, u.plan = 0, nil

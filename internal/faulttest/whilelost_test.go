@@ -34,6 +34,7 @@ func (n *newsroom) loseUnseen(prefixes ...string) (restore func()) {
 }
 
 func TestAnImportThatIsDeletedWhileItIsLostStillLendsItsOriginals(t *testing.T) {
+	t.Parallel()
 	for _, lost := range []string{"warc/", "ended/segments/"} {
 		whenRetired(t, func(n *newsroom) {
 			originals, revisits := n.importRevisited()
@@ -56,6 +57,7 @@ func TestAnImportThatIsDeletedWhileItIsLostStillLendsItsOriginals(t *testing.T) 
 }
 
 func TestAnImportsDownloadFailsWhileItsOriginalsAreLost(t *testing.T) {
+	t.Parallel()
 	whenRetired(t, func(n *newsroom) {
 		originals, revisits := n.importRevisited()
 		restore, download := n.loseUnseen("warc/"+originals.ID), "GET /v1/crawls/"+revisits.ID+"/warc?originals=true"
@@ -67,6 +69,7 @@ func TestAnImportsDownloadFailsWhileItsOriginalsAreLost(t *testing.T) {
 }
 
 func TestAnImportsDownloadFailsWhileTheRecordOfItsDeletedOriginalsIsLost(t *testing.T) {
+	t.Parallel()
 	whenRetired(t, func(n *newsroom) {
 		originals := n.imported("a.warc", foreignRecord("response", "http://old.test/", someDigest, htmlOK+"\r\npage"))
 		restore := n.loseUnseen("ended/segments/")
@@ -81,6 +84,7 @@ func TestAnImportsDownloadFailsWhileTheRecordOfItsDeletedOriginalsIsLost(t *test
 }
 
 func TestASignedInCrawlThatIsDeletedWithoutItsRecordStaysWithheld(t *testing.T) {
+	t.Parallel()
 	whenRetired(t, func(n *newsroom) {
 		o := n.open(smallOutlet())
 		first := n.crawl(o, onlyNew+", "+signedIn)
@@ -99,6 +103,7 @@ func TestASignedInCrawlThatIsDeletedWithoutItsRecordStaysWithheld(t *testing.T) 
 }
 
 func TestCrawlsWhoseEntriesAreLostWithTheirRecordsAreDamagedUntilThoseAreBack(t *testing.T) {
+	t.Parallel()
 	whenRetired(t, func(n *newsroom) {
 		o := n.open(smallOutlet())
 		base := n.crawl(o, `"name": "base"`)
@@ -124,6 +129,7 @@ func TestCrawlsWhoseEntriesAreLostWithTheirRecordsAreDamagedUntilThoseAreBack(t 
 }
 
 func TestAPrunedRunIsErasedOnlyOnceASnapshotHasTheRunThatRepeatsIt(t *testing.T) {
+	t.Parallel()
 	whenRetired(t, func(n *newsroom) {
 		o := n.open(outlet{special: map[string][2]string{"/": {"text/html", "An article"}, "/robots.txt": {"text/plain", ""}}})
 		n.noSnapshots.Store(true)
@@ -137,6 +143,7 @@ func TestAPrunedRunIsErasedOnlyOnceASnapshotHasTheRunThatRepeatsIt(t *testing.T)
 }
 
 func TestAListingThatIsPutBackIsUsedAgain(t *testing.T) {
+	t.Parallel()
 	whenRetired(t, func(n *newsroom) {
 		o := n.open(outlet{special: map[string][2]string{"/": {"text/html", "<a href=/film>Film</a>"}}})
 		film := func(name string) func() {
@@ -163,6 +170,7 @@ func (n *newsroom) getOnce(of http.Handler, target string) *httptest.ResponseRec
 }
 
 func TestALookupGivesNoPartOfItsAnswerWhileARecordIsLost(t *testing.T) {
+	t.Parallel()
 	for _, restored := range []bool{true, false} {
 		whenRetired(t, func(n *newsroom) {
 			o := n.open(smallOutlet())
@@ -202,6 +210,7 @@ func TestALookupGivesNoPartOfItsAnswerWhileARecordIsLost(t *testing.T) {
 }
 
 func TestWhatAMendedStyleSheetLeadsToIsKeptWhileThatIsLost(t *testing.T) {
+	t.Parallel()
 	whenRetired(t, func(n *newsroom) {
 		o := n.open(outlet{special: map[string][2]string{
 			"/":         {"text/html", `<a href=/story>Story</a>`},
@@ -228,6 +237,7 @@ func TestWhatAMendedStyleSheetLeadsToIsKeptWhileThatIsLost(t *testing.T) {
 }
 
 func TestAWatchFetchesAgainWhatACrawlWithALostRecordHasSaved(t *testing.T) {
+	t.Parallel()
 	whenRetired(t, func(n *newsroom) {
 		o := n.open(smallOutlet())
 		lost := n.crawl(o, `"name": "lost"`)

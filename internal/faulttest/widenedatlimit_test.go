@@ -8,6 +8,7 @@ import (
 )
 
 func TestAnEmbedThatIsNoLongerExcludedIsFetchedEvenAtALimit(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.open(outlet{shared: 100, latency: 2 * second})
 		c := n.submit(o, `"scope": {"exclude": ["shared-7.jpg"]}, "limits": {"max_bytes": 10000}`)
@@ -21,6 +22,7 @@ func TestAnEmbedThatIsNoLongerExcludedIsFetchedEvenAtALimit(t *testing.T) {
 }
 
 func TestACancelWarnsOfTheEmbedsThatSavedPagesLack(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		const embeds = 100
 		o := n.open(outlet{shared: embeds, latency: 2 * second})

@@ -16,6 +16,7 @@ import (
 )
 
 func TestARunThatLeavesWhileAnotherRunsLeavesExactlyWhatThatNeeds(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		n.call("POST /v1/collections", `{"name": "other"}`, nil)
 		o := n.open(outlet{listed: 1, images: 4, shared: 1, articles: 1})
@@ -65,6 +66,7 @@ func (n *newsroom) wantCaptures(url string, want int) {
 }
 
 func TestAnArticleKeepsThePictureThatALaterRunFetchedWhereverEitherGoes(t *testing.T) {
+	t.Parallel()
 	for _, first := range []string{"the later leaves", "the earlier leaves"} {
 		bothRetentions(t, func(n *newsroom) {
 			o := n.open(outlet{listed: 1, images: 4, articles: 1})
@@ -99,6 +101,7 @@ func TestAnArticleKeepsThePictureThatALaterRunFetchedWhereverEitherGoes(t *testi
 }
 
 func TestARunTakesAlongNoPictureThatItOnlyLookedUpForAnEarlierOne(t *testing.T) {
+	t.Parallel()
 	bothRetentions(t, func(n *newsroom) {
 		o := n.open(outlet{listed: 1, images: 2, articles: 1})
 		n.edit(func() { o.broken["/img/1-2.jpg"] = http.StatusForbidden })
@@ -113,6 +116,7 @@ func TestARunTakesAlongNoPictureThatItOnlyLookedUpForAnEarlierOne(t *testing.T) 
 }
 
 func TestAnImportedRevisitKeepsItsOriginalAndNothingElseOfThatImportIsShown(t *testing.T) {
+	t.Parallel()
 	for _, leaves := range []string{"original", "revisit"} {
 		bothRetentions(t, func(n *newsroom) {
 			upload := func(host, kind string, pages int) (c api.Crawl) {
@@ -153,6 +157,7 @@ func TestAnImportedRevisitKeepsItsOriginalAndNothingElseOfThatImportIsShown(t *t
 }
 
 func TestARetryMovesWithItsCrawlEvenIfThatMovesWhileItIsPlanned(t *testing.T) {
+	t.Parallel()
 	bothRetentions(t, func(n *newsroom) {
 		o := n.open(smallOutlet())
 		n.edit(func() { o.broken["/story/3"] = http.StatusForbidden })
@@ -171,6 +176,7 @@ func TestARetryMovesWithItsCrawlEvenIfThatMovesWhileItIsPlanned(t *testing.T) {
 }
 
 func TestARunningCrawlDoesNotReadANewCollectionWithTheNameOfItsOwn(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.open(smallOutlet())
 		c := n.submit(o, onlyNew+`, "politeness": {"delay_ms": 20000}`)
@@ -186,6 +192,7 @@ func TestARunningCrawlDoesNotReadANewCollectionWithTheNameOfItsOwn(t *testing.T)
 }
 
 func TestDeletedCrawlsDoNotKeepEachOther(t *testing.T) {
+	t.Parallel()
 	const fast, dedup = `"politeness": {"delay_ms": 0}`, `"dedup_against": "collection"`
 	against := func(c api.Crawl) string { return fmt.Sprintf(`"dedup_against": %q`, c.ID) }
 	t.Run("a crawl and its retry", func(t *testing.T) {
@@ -221,6 +228,7 @@ func TestDeletedCrawlsDoNotKeepEachOther(t *testing.T) {
 }
 
 func TestDeletingMakesRoomInAFullStoreWhileARunWaitsForIt(t *testing.T) {
+	t.Parallel()
 	bothRetentions(t, func(n *newsroom) {
 		o, unrelated := n.open(smallOutlet()), n.open(smallOutlet())
 		needed, needer, large := n.crawl(unrelated, onlyNew), n.crawl(unrelated, onlyNew), n.crawl(o, onlyNew)
@@ -238,6 +246,7 @@ func TestDeletingMakesRoomInAFullStoreWhileARunWaitsForIt(t *testing.T) {
 }
 
 func TestRecordsThatAreLostForAWhileCostACollectionNothing(t *testing.T) {
+	t.Parallel()
 	for _, lost := range []string{"ended/segments/", "ended/segments/ collections/"} {
 		policy := upkeep.DefaultPolicy()
 		policy.KeepEnded, policy.Grace = second, 5*second

@@ -25,6 +25,7 @@ func (n *newsroom) wantAskedFor(o *outlet, path string, want bool) {
 }
 
 func TestAnArticleIsFetchedAgainOnceItsCaptureIsKnownToBeLost(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.open(smallOutlet())
 		lost := n.crawl(o, onlyNew)
@@ -42,6 +43,7 @@ func TestAnArticleIsFetchedAgainOnceItsCaptureIsKnownToBeLost(t *testing.T) {
 }
 
 func TestANoticeInPlaceOfAPageIsAskedForAgainButNotForEver(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.open(smallOutlet())
 		n.edit(func() {
@@ -66,6 +68,7 @@ func TestANoticeInPlaceOfAPageIsAskedForAgainButNotForEver(t *testing.T) {
 }
 
 func TestAFeedIsFetchedAgainAfterAPageHasStoodInItsPlace(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.open(smallOutlet())
 		for _, special := range []map[string][2]string{nil, {"/feed/": {"text/html", "Back in a minute"}}, nil} {
@@ -77,6 +80,7 @@ func TestAFeedIsFetchedAgainAfterAPageHasStoodInItsPlace(t *testing.T) {
 }
 
 func TestWhatFailedBehindASeedsRedirectIsTriedAgain(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.open(smallOutlet())
 		old := n.open(outlet{movedTo: o.url("")})
@@ -89,6 +93,7 @@ func TestWhatFailedBehindASeedsRedirectIsTriedAgain(t *testing.T) {
 }
 
 func TestSignedInAndPlainCrawlsShareNoOriginals(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		const plain = `"name": "plain"`
 		for _, pair := range [][2]string{{signedIn, plain}, {plain, signedIn}, {signedIn, signedIn}, {plain, plain}} {
@@ -131,6 +136,7 @@ func (n *newsroom) pruneRuns(o *outlet, settings string, changes ...func()) (run
 }
 
 func TestKeepDaysTakesNoLastRealCapture(t *testing.T) {
+	t.Parallel()
 	for name, spoil := range map[string]func(*outlet){
 		"a parked domain": func(o *outlet) {
 			o.special = map[string][2]string{"/story/1": {"text/html", strings.Repeat("Buy this name. ", 60)}}
@@ -153,6 +159,7 @@ func TestKeepDaysTakesNoLastRealCapture(t *testing.T) {
 }
 
 func TestTheReleaseOfAPrunedRunCanBeGivenAndTakenBack(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.open(smallOutlet())
 		run := n.pruneRuns(o, signedIn, func() {})[0]
@@ -169,6 +176,7 @@ func TestTheReleaseOfAPrunedRunCanBeGivenAndTakenBack(t *testing.T) {
 }
 
 func TestWhatAScriptHasLeftToAnEarlierRunStaysWithItsOwnEmbeds(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		n.startRenderer()
 		o := n.open(outlet{listed: 1, articles: 1, scripted: true, special: map[string][2]string{"/more/story/1": {"text/css", `p{background:url("/phone.jpg")}`}}})
