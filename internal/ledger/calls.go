@@ -29,6 +29,7 @@ var (
 	// ErrBootstrapped is that of a call during which the coordinators have bootstrapped.
 	ErrBootstrapped = fmt.Errorf("%w: the coordinators have convened since the change was made, and may have lost it", ErrUnavailable)
 
+	errReadOnly  = errors.New("a call that may only read has tried to change the ledger")
 	errAbandoned = fmt.Errorf("%w: nobody waits for the change any more", ErrUnavailable)
 )
 
@@ -42,6 +43,8 @@ type Request struct {
 	OnlyIfRefused bool
 	// HungUp, unless it is nil, reports whether the client has gone. It may have made a newer change since.
 	HungUp func() bool
+
+	readsOnly bool // see ReadOnly
 }
 
 // A Call is a Request under way. It may take several transactions, and remembers what Confirm must wait for.
@@ -69,6 +72,10 @@ func NewCall(r Request) *Call {
 // Tidying returns a call for tidying up after another, which must work whatever has become of that one's caller.
 func Tidying() *Call { return NewCall(Request{}) }
 
+// ReadOnly returns a call with which every change fails. A caller that has not passed the mutation guard holds such a call,
+// because a nil Call is OwnWork, which no token or key is checked for.
+func ReadOnly() *Call { return &Call{asked: Request{readsOnly: true}} }
+
 // WithoutKey returns a call for a step before the transaction that is to note this call's key.
 func (c *Call) WithoutKey() *Call {
 	if c == nil {
@@ -76,7 +83,7 @@ func (c *Call) WithoutKey() *Call {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return NewCall(Request{Tenant: c.asked.Tenant, Token: c.asked.Token, HungUp: c.asked.HungUp})
+	return NewCall(Request{Tenant: c.asked.Tenant, Token: c.asked.Token, HungUp: c.asked.HungUp, readsOnly: c.asked.readsOnly})
 }
 
 // GoOnUnattended lets a call go on although its client has gone. It is for the last step of an upload, which undoes nothing.
@@ -156,6 +163,9 @@ func decideFor(ctx context.Context, c *Call, s *rules.State, t *rules.Tx, decide
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.asked.readsOnly {
+		return errReadOnly
+	}
 	// A coordinator that has been frozen may get here before anything has cancelled ctx.
 	if deadline, ok := ctx.Deadline(); ok && time.Now().After(deadline) || c.asked.HungUp != nil && c.asked.HungUp() {
 		return errAbandoned

@@ -84,3 +84,19 @@ func TestARunThatAWrongClockHasPutFarAheadIsBroughtBack(t *testing.T) {
 		}
 	})
 }
+
+func TestAReadOnlyCallChangesNothing(t *testing.T) {
+	withLoneLedger(t, func(t *testing.T, ctx context.Context, l *ledger.Ledger, spec crawl.Spec) {
+		for _, call := range []*ledger.Call{ledger.ReadOnly(), ledger.ReadOnly().WithoutKey()} {
+			if l.Update(ctx, call, func(s *rules.State, tx *rules.Tx) error {
+				s.Accounts.SetReleased(tx, "crawl", true)
+				return nil
+			}) == nil || ledger.Ask(l, (*rules.Accounts).IsReleased, "crawl") {
+				t.Error("a change was made")
+			}
+			if _, err := l.SubmitListed(ctx, ledger.Latest, call, "library", "library", spec, "", ""); err == nil {
+				t.Error("a crawl was submitted")
+			}
+		}
+	})
+}

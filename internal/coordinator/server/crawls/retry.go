@@ -94,5 +94,5 @@ func (s *Service) RetryCrawl(ctx context.Context, caller httpapi.Caller, id stri
 	}
 	submitting, cancel := context.WithTimeout(ctx, httpapi.CallTimeout)
 	defer cancel()
-	return s.createRetry(submitting, httpapi.Caller{Tenant: old.Record.Tenant, Role: caller.Role, Name: caller.Name, Consistency: caller.Consistency, Call: caller.Call}, id, spec, idempotencyKey)
+	return s.createRetry(submitting, caller.ActingFor(old.Record.Tenant), id, spec, idempotencyKey)
 }

@@ -156,7 +156,7 @@ func wasCutShort(c ledger.Crawl) bool {
 func isOfDepth(w *wire.Warning) bool { return w.Code == string(crawl.WarnDepthLimit) }
 
 func (p *retryPlan) archiveOf(c ledger.Crawl) export.Crawl {
-	return p.server.cfg.Archives.ExportableOf(c, p.server.cfg.Archives.NeededManifests(httpapi.Caller{Tenant: c.Record.Tenant}, c.ID))
+	return p.server.cfg.Archives.ExportableOf(c, p.server.cfg.Archives.NeededManifests(httpapi.ReaderOf(c.Record.Tenant, ledger.Latest), c.ID))
 }
 
 // findCrawls goes back from the old crawl, since a retry may have ended before it had asked for all its seeds.

@@ -45,7 +45,7 @@ func (router *Router) checkCaller(r *http.Request, rt Route) (Caller, error) {
 	if err != nil {
 		return Caller{}, err
 	}
-	caller.Consistency = consistency
+	caller.Consistency, caller.Call = consistency, ledger.ReadOnly()
 	connOf(r).belongsTo(caller)
 	return caller, Authorize(caller, Action{rt.Access, "do this"}, caller.Tenant)
 }

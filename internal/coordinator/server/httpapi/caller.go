@@ -23,7 +23,20 @@ type Caller struct {
 
 	// Consistency is for the request's reads of the ledger, and Call for its changes. The Router sets them.
 	Consistency ledger.Consistency
-	Call        *ledger.Call // nil unless the route changes something
+	Call        *ledger.Call // ledger.ReadOnly unless the route changes something
+}
+
+// ReaderOf returns a caller that reads a tenant's crawls, and can change nothing.
+func ReaderOf(tenant string, consistency ledger.Consistency) Caller {
+	return Caller{Tenant: tenant, Consistency: consistency, Call: ledger.ReadOnly()}
+}
+
+// ReaderOfAll is ReaderOf for the crawls of every tenant.
+func ReaderOfAll() Caller { return Caller{Operator: true, Call: ledger.ReadOnly()} }
+
+// ActingFor returns the caller as a member of a tenant, under that tenant's limits. Its changes are still checked against its own token and key.
+func (c Caller) ActingFor(tenant string) Caller {
+	return Caller{Tenant: tenant, Role: c.Role, Name: c.Name, Consistency: c.Consistency, Call: c.Call}
 }
 
 // Identity tells a caller's token from all others, which its name does not.

@@ -35,7 +35,7 @@ func (s *Service) deliver(w http.ResponseWriter, r *http.Request, send func(http
 		maps.DeleteFunc(w.Header(), func(name string, _ []string) bool {
 			return slices.Contains([]string{"Content-Disposition", "Content-Length", "Content-Location", "Content-Range", "Etag"}, name)
 		})
-		err = s.cfg.Problems.UnlessDeleted(r.Context(), httpapi.Caller{Operator: true}, &httpapi.CrawlPath{ID: r.PathValue("id")}, err)
+		err = s.cfg.Problems.UnlessDeleted(r.Context(), httpapi.ReaderOfAll(), &httpapi.CrawlPath{ID: r.PathValue("id")}, err)
 		httpapi.WriteProblem(w, s.cfg.Problems.For(r.URL.Path, err))
 	default:
 		if r.Context().Err() == nil {

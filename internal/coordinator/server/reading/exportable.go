@@ -82,7 +82,7 @@ func (s *Service) originalsOf(tenant string) func(id string) archive.Source {
 	return func(id string) archive.Source {
 		consistency := ledger.Latest.SyncedAtFirst()
 		return func(ctx context.Context) (archive.Manifest, error) {
-			return s.NeededManifests(httpapi.Caller{Tenant: tenant, Consistency: consistency()}, id)(ctx)
+			return s.NeededManifests(httpapi.ReaderOf(tenant, consistency()), id)(ctx)
 		}
 	}
 }
@@ -108,7 +108,7 @@ func (s *Service) ExportableOf(c ledger.Crawl, latest archive.Source) export.Cra
 
 // retriedBy returns the crawls that one retries, and those that they retry, oldest first.
 func (s *Service) retriedBy(ctx context.Context, retry ledger.Crawl) ([]export.Crawl, error) {
-	owner, found := httpapi.Caller{Tenant: retry.Record.Tenant}, map[string]export.Crawl{}
+	owner, found := httpapi.ReaderOf(retry.Record.Tenant, ledger.Latest), map[string]export.Crawl{}
 	for ids := slices.Clone(retry.Spec.Retry.Of); len(ids) > 0; ids = ids[1:] {
 		if _, seen := found[ids[0]]; seen {
 			continue
