@@ -15,9 +15,9 @@ func (s *Spec) KeepsAlive() bool { return s.KeepAlive == nil || *s.KeepAlive }
 const FailInDoubt Skip = "answer_in_doubt"
 
 const (
-	tunnelRefusedAdvice = "The cluster's proxy opens no tunnel to the addresses of these URLs. Ask the operator to allow such tunnels: Squid needs the line \"acl SSL_ports port 80\". " +
+	tunnelRefusedAdvice = "These URLs are missing, because the cluster's proxy opens no tunnel to their addresses. Ask the operator to allow such tunnels: Squid needs the line \"acl SSL_ports port 80\". " +
 		"If the proxy itself refuses inner networks, the operator can start the nodes with --proxy-gets-names instead. Then retry the crawl."
-	proxyOrSiteAdvice = "These URLs got an error, such as 407, 502 or 504, that may be the site's or that of the cluster's proxy, so it is not saved. Retry the crawl later. " +
+	proxyOrSiteAdvice = "These URLs got an error, such as 407, 502 or 504. The error may come from the site or from the cluster's proxy, so nothing is saved for the URLs. Retry the crawl later. " +
 		"If the site's own error is to be saved, the operator must start the nodes without --proxy-gets-names."
-	surplusAnswerAdvice = "The site sent more answers than it got requests, so these URLs may be saved with each other's content. Retry the crawl with keep_alive set to false."
+	surplusAnswerAdvice = "The site sent more answers than the crawl sent requests, so these URLs may be saved with each other's content. Retry the crawl with keep_alive set to false."
 )

@@ -64,52 +64,66 @@ const (
 func (c WarningCode) Advice() string {
 	switch c {
 	case WarnSeedFailed:
-		return "A seed could not be fetched, answered with an error, or redirected to no page. Open it in a browser, and check its spelling. " +
-			"A crawl saves a URL once, even if you add it again. If the seed works by now, retry the crawl once it has ended, or start a new one if the error was a 404 or the like."
+		return "A seed could not be fetched, answered with an error, or redirected to no page. Open the seed in a browser, and check its spelling. " +
+			"If the seed works by now, retry the crawl once the crawl has ended. After a 404 or the like, start a new crawl instead. " +
+			"Adding the seed again does not help, because a crawl saves each URL once."
 	case WarnSeedBlocked:
-		return "The site refused a seed, in its robots.txt or with a status such as 403. Ask its owner to admit the crawler, and then retry the crawl."
+		return "The site refused a seed, in robots.txt or with a status such as 403, so the pages behind the seed are missing. " +
+			"Ask the site's owner to admit the crawler, and then retry the crawl."
 	case WarnSeedNofollow:
-		return "These seeds ask crawlers not to follow their links, so the rest of their sites may be missing. With the owner's leave, crawl them with nofollow set to ignore."
+		return "These seeds ask crawlers not to follow their links, so the rest of their sites may be missing. " +
+			"If the site's owner agrees, crawl again with nofollow set to ignore."
 	case WarnSeedLeadsNowhere:
-		return "All the links of these seeds lead out of the crawl's scope. If their sites have moved, give the new addresses as seeds: outside_hosts lists them."
+		return "All the links of these seeds lead out of the crawl's scope, so the crawl followed none. " +
+			"If the sites have moved, give the new addresses as seeds. You find the candidates in outside_hosts."
 	case WarnNofollow:
-		return "These pages ask crawlers not to follow their links, so what only they link to is missing. With the owner's leave, crawl them with nofollow set to ignore."
+		return "These pages ask crawlers not to follow their links. A page that no other page links to is therefore missing. " +
+			"If the site's owner agrees, crawl again with nofollow set to ignore."
 	case WarnCookiesForgotten:
-		return "These pages may lack something that the site keeps in a cookie or a session, such as a language, a search or accepted terms. Each page gets a session of its own. " +
-			"Look at the example in replay. If it is wrong, crawl again with cookies set to all. " +
-			"The crawl also warns if a seed set over 8 KiB of cookies, or too many seeds set some: crawl that site with fewer other seeds, or with a session."
+		return "These pages may lack something that the site keeps in a cookie or a session, such as a language, a search or accepted terms. The crawl gives each page a separate session. " +
+			"Look at the example in replay. If the page is wrong, crawl again with cookies set to all. " +
+			"The crawl also warns if a seed sets over 8 KiB of cookies, or if too many seeds set cookies. In that case, crawl the site with fewer other seeds, or with a session."
 	case WarnRedirectLoop:
-		return "These URLs redirect through a check of cookies, and could be saved only as redirects. If a browser shows pages there, give them as seeds of another crawl."
+		return "These URLs redirect through a check of cookies, and the crawl could save only the redirects. " +
+			"If a browser shows pages at these URLs, give the URLs as seeds of a new crawl."
 	case WarnSearchCutShort:
-		return "These files are saved, but not all of each could be searched for links: they are very large, damaged, or PDFs that are encrypted. Give what they link to as seeds."
+		return "These files are saved, but the crawl could not search them to the end, so some of their links were not followed. The files are very large, damaged, or encrypted PDFs. " +
+			"Open the files, and give the missing links as seeds."
 	case WarnLive:
-		return "These responses are live streams, or did not end, so only a sample of each was saved. For a longer one, or if one is a slow file after all, set fetch_timeout_ms."
+		return "These responses are live streams, or did not end, so the crawl saved only a sample of each. " +
+			"For a longer sample, or if the response is really a slow file, set fetch_timeout_ms and crawl again. " +
+			"If the example is a live playlist, the sample is the segments that the playlist named when it was fetched. No setting gets later segments."
 	case WarnProtected:
-		return "These films are saved, but they are encrypted for players that get a licence from the site, so they will not play in replay. Ask their owner for a copy."
+		return "These films are saved, but will not play in replay. The films are encrypted, and a player needs a licence from the site. " +
+			"No setting helps. Ask the films' owner for a copy."
 	case WarnNeedsBrowser:
-		return "These pages show nothing until their scripts have run, and no browser ran them. What the scripts would fetch is missing, so the pages may replay blank. " +
-			"Crawl them again with render set to auto, on a cluster that has a renderer: that needs Chromium."
+		return "These pages show nothing until their scripts have run, and no browser ran the scripts. The files that the scripts load are missing, so the pages may replay blank. " +
+			"Crawl again with render set to auto. The cluster must have a renderer, which needs Chromium."
 	case WarnNotRendered:
-		return "No browser ran these pages' scripts, so what those load may be missing. No renderer came, too many pages were waiting for one, or the crawl reached max_pages or was cancelled first. Or they were passed over for being like others that loaded nothing, and a later page like them did load something: crawl again with render set to all."
+		return "No browser ran the scripts of these pages, so the files that the scripts load may be missing. " +
+			"If the cluster had no renderer, or too few, ask the operator for more and crawl again. If the crawl reached max_pages or was cancelled, crawl again and let the crawl finish. " +
+			"Otherwise the crawl passed over these pages, because similar pages had loaded nothing. Then crawl again with render set to all."
 	case WarnRenderIncomplete:
-		return "These pages' scripts could not be run to their end: they took too much time or memory, kept asking for more, or needed files that did not come. Check the pages in replay. " +
-			"No setting raises the browser's bounds. If a long list was cut short, give its missing items as seeds. If a seed's script leaves for a site that you want, add that as a seed."
+		return "The scripts of these pages did not run to their end, so some of the files that they load may be missing. The scripts took too much time or memory, kept asking for more, or needed files that did not come. " +
+			"Check the pages in replay. No setting raises the browser's bounds. If a long list was cut short, give the missing items as seeds. If a seed's script leaves for a site that you want, add that site as a seed."
 	case WarnNotCaptured:
-		return "These pages make requests that were not sent, so what they would show from the answers is missing. " +
-			"If the site's owner says that its POSTs are harmless, crawl it again with posts set to all. That sends the POSTs of scripts, and the forms of pagers and of notices about cookies, to the seeds' hosts. " +
+		return "These pages make requests that the crawl did not send, so the content from the answers is missing. " +
+			"If the site's owner says that the site's POSTs are harmless, crawl again with posts set to all. The crawl then sends the POSTs of scripts, and the forms of pagers and of notices about cookies, to the seeds' hosts. " +
 			"No setting sends WebSockets or other forms."
 	case WarnConsentWall:
 		return consentWallAdvice + "If a form or a POST answers the notice, crawl again with posts set to all. " +
 			"If the site keeps the answer in a session, also set cookies to all. " + ownConsentAdvice
 	case WarnClickWithheld:
-		return "These pages have buttons or other controls whose requests were not sent, since they might change something at the site, as a vote does. Or they have too many to try. " +
-			"Try the example's controls in replay. If content is missing and they are all harmless, crawl again with clicks set to all."
+		return "Content behind the buttons or other controls of these pages may be missing. Either a control's request might change something at the site, as a vote does, or the page has too many controls to try. " +
+			"Try the example's controls in replay. If content is missing and all the controls are harmless, crawl again with clicks set to all."
 	case WarnURLFailed:
-		return "These URLs gave no response, or still a server error at their last try. The crawl log lists them. Retry the crawl later."
+		return "These URLs gave no response, or still gave a server error at the last try, so their content is missing. The crawl log lists the URLs. Retry the crawl later."
 	case WarnURLBlocked:
-		return "The site refused these URLs, in its robots.txt or with a status such as 403. If that was a passing ban, retry the crawl later. If they are pictures or data that need the seed's session, crawl again with cookies set to all. Otherwise ask its owner to admit the crawler."
+		return "The site refused these URLs, in robots.txt or with a status such as 403, so their content is missing. After a passing ban, retry the crawl later. " +
+			"If the URLs are pictures or data that need the seed's session, crawl again with cookies set to all. Otherwise ask the site's owner to admit the crawler, and then retry the crawl."
 	case WarnAddressRefused:
-		return "Workers refuse loopback and private addresses unless they are started with --allow-net, such as --allow-net 127.0.0.0/8."
+		return "These URLs were not fetched, because workers refuse loopback and private addresses. " +
+			"Ask the operator to start the workers with --allow-net, such as --allow-net 127.0.0.0/8. Then retry the crawl."
 	case WarnTunnelRefused:
 		return tunnelRefusedAdvice
 	case WarnProxyOrSite:
@@ -118,86 +132,91 @@ func (c WarningCode) Advice() string {
 		return surplusAnswerAdvice
 	case WarnCertificate:
 		return "These URLs were not requested, because the crawl's headers would have gone to a site whose certificate is not valid. " +
-			"Ask the operator to name its authority in the workers' SSL_CERT_FILE. Or, if the headers may be overheard, retry the crawl with verify_tls set to false."
+			"Ask the operator to name the certificate's authority in the workers' SSL_CERT_FILE, and then retry the crawl. Or, if others may overhear the headers, retry the crawl with verify_tls set to false."
 	case WarnHeadersNotSent:
-		return "These pages were fetched without the crawl's headers, so perhaps signed out. Headers go only to the names that the seeds have, and over http only where a seed begins with http://. Give a seed under each name and scheme."
+		return "These pages were fetched without the crawl's headers, so they may be saved as a stranger sees them. " +
+			"Headers go only to the seeds' host names, and over http only where a seed begins with http://. Crawl again, with a seed for each host name and scheme."
 	case WarnSessionNotSent:
-		return "The session has cookies or localStorage for these URLs' hosts, which were held back, so they are saved as a stranger sees them. " +
-			"A session goes only where your seeds are, and over http only where a seed begins with http://. To archive such a host signed in, give a seed there. " +
-			"If the example has a stand-in where the site has an id that is no secret, name that cookie in session.public."
+		return "The session has cookies or localStorage for the hosts of these URLs, but the crawl held the session back. So the URLs are saved as a stranger sees them. " +
+			"A session goes only to the sites of your seeds, and over http only where a seed begins with http://. To archive another host signed in, crawl again with a seed at that host. " +
+			"If the example shows a stand-in in place of an id that is no secret, name the id's cookie in session.public."
 	case WarnSessionEnded:
-		return "The site answered these URLs as if nobody were signed in, or the session's cookies had expired or are for another host or scheme, so pages may be saved as a stranger sees them. Sign in again, save a new session, and crawl again. " +
-			"If the example is at a host without a seed, that host tried to replace a cookie of your session and was ignored. If pages then look signed out, add a seed at that host."
+		return "These pages may be saved as a stranger sees them. The site answered as if nobody were signed in, or the session's cookies had expired, or the cookies are for another host or scheme. Sign in again, save a new session, and crawl again. " +
+			"If the example is at a host without a seed, that host tried to replace a cookie of your session, and the crawl ignored the new cookie. If pages then look signed out, add a seed at that host."
 	case WarnTruncated:
-		return "Only the beginning of these responses was saved: they passed max_body_bytes or fetch_timeout_ms, stalled, or broke off. " +
-			"The crawl log says which. Raise the limit, or retry the crawl later."
+		return "Only the beginning of these responses was saved. Each response passed max_body_bytes or fetch_timeout_ms, stalled, or broke off, and the crawl log says which. " +
+			"If a response passed a limit, retry the crawl with a higher limit. Otherwise retry the crawl later."
 	case WarnEndUnknown:
-		return "These responses named no length, and came through a proxy, which hides whether a connection broke. A second request brought no less, but look at the example in replay."
+		return "The end of these responses may be missing. The responses named no length, and came through a proxy, which hides whether a connection broke. A second request brought no more. " +
+			"No setting helps. Compare the example in replay with the site."
 	case WarnTrapSuspected:
-		return "Links that look like a crawler trap were not followed. The example is a page that has some. Either their URLs are too long, keep growing or are like a wiki's for editing, " +
-			"or pages like it had stopped bringing anything new, as an empty calendar's do. If they are real pages, give them as seeds, or set skip_traps to false and a limit. " +
-			"Pages that keep bringing only new pictures get this warning too, but lose no link: they are a gallery, or a trap that draws its pictures. If the example is such a trap, exclude its URLs."
+		return "Links that look like a crawler trap were not followed. The example is a page with such links. Either the URLs are too long, keep growing or look like a wiki's pages for editing, " +
+			"or similar pages had stopped bringing anything new, as in an empty calendar. If the links lead to real pages, give the links as seeds. Or set skip_traps to false, give the crawl a limit, and crawl again. " +
+			"Pages that keep bringing only new pictures get this warning too, but lose no link. Such pages are a gallery, or a trap that draws pictures. If the example is a trap, exclude the trap's URLs."
 	case WarnBotFilter:
-		return "A bot filter answered these URLs with a test for people, and the archive has that in place of the pages. The crawler does not try to pass it. Ask the site's owner to admit the crawler, and then retry the crawl."
+		return "A bot filter answered these URLs with a test for people, and the archive has the test in place of the pages. The crawler does not try to pass such tests. " +
+			"Ask the site's owner to admit the crawler, and then retry the crawl."
 	case WarnSameAnswer:
-		return "Several URLs got the same answer, which may be a bot filter's, a form for signing in, or a notice of an error. Look at the example in replay. If the site misses a cookie, a search or accepted terms, crawl again with cookies set to all."
+		return "Several URLs got the same answer, so their real pages may be missing. The answer may be a bot filter's test, a form for signing in, or a notice of an error. " +
+			"Look at the example in replay. If the site asks for a cookie, a search or accepted terms, crawl again with cookies set to all."
 	case WarnActionSkipped:
-		return "Links that seem to sign out or to change something, such as a basket, a consent or the language of later pages, were not followed. The example is a page that has some. If they are harmless, name them in scope.include."
+		return "The crawl did not follow links that seem to sign out or to change something, such as a basket, a consent or the language of later pages. The example is a page with such links. " +
+			"If the links are harmless, name them in scope.include and crawl again."
 	case WarnSeedInFolder:
-		return "These seeds have moved into a folder on another host, which may be a platform with many members. The crawl keeps to that folder, unless it has a seed list. " +
-			"If the whole host is the site, give its home page as a seed."
+		return "These seeds have moved into a folder on another host, which may be a platform with many members. The rest of that host was left out, unless the crawl has a seed list. " +
+			"If the whole host is the site, give the host's home page as a seed."
 	case WarnHostGivenUp:
-		return "These URLs were given up because their host stayed in trouble. Retry the crawl once that is back. To wait longer for a host that has answered before, raise host_patience_s."
+		return "These URLs are missing, because their host stayed in trouble. Retry the crawl once the host is back. To wait longer for a host that has answered before, raise host_patience_s."
 	case WarnEmbedsGivenUp:
-		return "These images, styles or scripts were given up because their host did not serve them in time, so some pages will look incomplete. Retry the crawl later."
+		return "These images, styles or scripts are missing, because their host did not serve them in time. Some pages will look incomplete. Retry the crawl later."
 	case WarnEmbedsLeft:
-		return "The crawl reached max_pages or was cancelled before it had fetched these images, styles or scripts, so some pages will look incomplete. " +
-			"Crawl again with a higher limit, or with max_bytes or max_pages_per_host, which stop only links."
+		return "These images, styles or scripts are missing, because the crawl reached max_pages or was cancelled first. Some pages will look incomplete. " +
+			"Crawl again with a higher limit. Or limit the crawl with max_bytes or max_pages_per_host, which stop only links."
 	case WarnDomainLimit:
 		return "These links were left out because their registered domain had reached max_pages_per_domain or max_bytes_per_domain. " +
-			"The report's largest domains are the ones concerned. If they are no link farms, crawl them again with a higher limit."
+			"Look at the largest domains in the report. If those domains are not link farms, crawl again with a higher limit."
 	case WarnHostLimit:
 		return "These links were left out because their host had reached max_pages_per_host or max_bytes_per_host. " +
-			"The report's largest hosts are the ones concerned. If they are no traps, crawl them again with a higher limit."
+			"Look at the largest hosts in the report. If those hosts are not traps, crawl again with a higher limit."
 	case WarnCrawlLimit:
-		return "These links or seeds were left out because the crawl had reached max_bytes or max_seconds. The pages that it saved have their embeds. If you need the rest, crawl again with a higher limit."
+		return "These links or seeds were left out because the crawl had reached max_bytes or max_seconds. The saved pages have their images, styles and scripts. If you need the rest, crawl again with a higher limit."
 	case WarnDepthLimit:
-		return "These links were left out because they lie deeper than max_depth. If you need them, crawl again with a higher limit, or with none."
+		return "These links were left out because they lie deeper than max_depth. If you need the pages, crawl again with a higher limit, or without a limit."
 	case WarnFilesLeftOut:
-		return "Pages link to documents, pictures, sounds or films that lie outside the scope, and these files were not fetched. The example is a page that has some, or one of the files. " +
+		return "Pages link to documents, pictures, sounds or films that lie outside the scope, and these files were not fetched. The example is such a file, or a page that links to such files. " +
 			"To get the files, crawl again with scope.linked_files set to any_host."
 	case WarnFilesLimit:
 		return "These files lie outside the scope, and were left out because the crawl had reached max_linked_files. " +
 			"The report lists their hosts. If you need the files, crawl again with a higher limit."
 	case WarnFileIsPage:
-		return "These links seemed to lead to files, but their sites answered with pages, such as previews. Each page is saved without its pictures and its links. " +
+		return "These links seemed to lead to files, but the sites answered with pages, such as previews. Each page is saved without its pictures and its links, so the file may be missing. " +
 			"If the file lies behind such a page, give the page as a seed, with max_depth set to 1."
 	case WarnExpired:
-		return "These links state a time at which they expire, and their sites refused them. Retry the crawl, which asks for their pages again to get fresh links. " +
-			"If the fresh links are refused too, the site does not admit the crawler to these files, or its pages name links that have expired already."
+		return "These files are missing. Their links state a time of expiry, and the sites refused the links. Retry the crawl: a retry fetches the linking pages again, to get fresh links. " +
+			"If the fresh links are refused too, no setting helps. The site then does not admit the crawler to these files, or the site's pages name links that have expired already."
 	case WarnTiles:
-		return "These files or pages describe pictures with more tiles than a crawl takes, so the pictures lack their largest sizes. Or they are IIIF manifests that are broken or have over 10,000 pictures. " +
-			"The pictures of one manifest share 200,000 tiles. To get up to 10,000 tiles for a picture, give its own descriptor, such as its info.json, as a seed. Nothing gets more than that."
+		return "Some pictures lack their largest sizes. These files or pages describe pictures with more tiles than a crawl takes, or are IIIF manifests that are broken or have over 10,000 pictures. " +
+			"The pictures of one manifest share 200,000 tiles. To get up to 10,000 tiles for a picture, give the picture's own descriptor, such as its info.json, as a seed. No setting gets more tiles."
 	case WarnTilesLimit:
-		return "Pictures that are served in tiles lack these tiles, because the crawl had reached a limit. If it has a limit on bytes or seconds, crawl again with a higher one. " +
-			"A crawl also takes at most 1,000,000 tiles, or 100 times max_linked_files if that is more. A crawl or schedule from before format 12 takes no tiles until you set scope.linked_files."
+		return "These tiles of large pictures are missing, because the crawl had reached a limit. If the crawl has a limit on bytes or seconds, crawl again with a higher limit. " +
+			"A crawl also takes at most 1,000,000 tiles, or 100 times max_linked_files if that number is larger. A crawl or schedule from before format 12 takes no tiles until you set scope.linked_files."
 	case WarnScheme:
-		return "Pages link to files by ftp or another scheme that the crawler does not speak. The example is a page that has such links, and the report lists their hosts. " +
-			"No setting fetches them. If a host offers the same files by https, give those addresses as seeds."
+		return "Pages link to files by ftp or another scheme that the crawler does not speak, so the files are missing. The example is a page with such links, and the report lists the files' hosts. " +
+			"No setting fetches these links. If a host offers the same files by https, give the https addresses as seeds."
 	case WarnBacklogFull:
-		return "The collection's backlog had no room for these unsaved URLs, so its watches will not fetch them. To get them, crawl the seeds once without only_new and without limits."
+		return "The collection's backlog had no room for these unsaved URLs, so the collection's watches will not fetch them. To get the URLs, crawl the seeds once without only_new and without limits."
 	case WarnStillExcluded:
-		return "These URLs came up in the queue while a pattern in scope.exclude matched them, and lifting a pattern brings back only the seeds among such URLs. Add those that you want as seeds, or crawl again."
+		return "These URLs are missing, because a pattern in scope.exclude matched them when their turn came. Lifting the pattern brings back only seeds. Add the URLs that you want as seeds, or crawl again."
 	case WarnFileInParts:
-		return "The imported records of these URLs have only a part of their file: less than their head says, or a range. Parts are not joined, and nothing mends these captures. " +
-			"Links show a whole capture in their place if the collection has one, so crawl the URLs into the same collection."
+		return "The imported records of these URLs hold only a part of each file: a range, or fewer bytes than the headers state. Parts are not joined, and nothing mends these captures. " +
+			"Crawl the URLs into the same collection. Links then show the new, whole capture in place of the part."
 	case WarnFileBroken:
-		return "These files are kept as they came, but not all of each could be indexed. The import's list of files says where each is broken. If you have a sound copy, import that."
+		return "These files are kept as they came, but could not be indexed to the end, so some of their captures are missing. The import's list of files says where each file is broken. If you have a sound copy of a file, import the copy."
 	case WarnFileMissing:
-		return "These files could not be fetched, or differ from what their list says, so they are not kept. The import's list of files says why. Import the list again, which fetches only what is missing."
+		return "These files are not kept, because they could not be fetched or differ from what their list says. The import's list of files gives the reason for each. Once the cause is mended, import the list again. The new import fetches only the missing files."
 	case WarnDamaged:
-		return "Some of its objects in the store are damaged or missing. Ask the operator to restore them. " +
-			"Until then a download that needs them fails, but one with skip_damaged has all the other pages."
+		return "Some of the crawl's objects in the store are damaged or missing. Ask the operator to restore the objects. " +
+			"Until then, a download that needs the objects fails. A download with skip_damaged has all the other pages."
 	}
 	return ""
 }
@@ -205,7 +224,7 @@ func (c WarningCode) Advice() string {
 const consentWallAdvice = "These URLs led only to a notice that asks for consent, and the pages behind the notice are missing. " +
 	"Only a browser can accept a notice, so the cluster needs a renderer, and the crawl needs render set to auto and clicks set to safe. "
 
-const ownConsentAdvice = "A crawl that is signed in agrees to nothing. For such a crawl, or if nothing else helps, agree in your own browser, save that session, and crawl with it."
+const ownConsentAdvice = "A crawl that is signed in agrees to nothing. For such a crawl, or if nothing else helps, agree in your own browser, save the browser's session, and crawl with that session."
 
 // AdviceUnder is Advice for a crawl with these settings, and so does not recommend what the crawl has already.
 func (c WarningCode) AdviceUnder(spec *Spec) string {
@@ -214,7 +233,7 @@ func (c WarningCode) AdviceUnder(spec *Spec) string {
 		return c.Advice() + " This crawl's settings are from an earlier release, and send no form or consent at all. So start a new crawl or schedule, and not a retry."
 	case spec.Posts != PostsAll:
 	case c == WarnNotCaptured:
-		return "These pages make requests that were not sent, so what they would show from the answers is missing. If they are POSTs to another host, give a seed at that host. " +
+		return "These pages make requests that the crawl did not send, so the content from the answers is missing. If the requests are POSTs to another host, give a seed at that host. " +
 			"No setting sends WebSockets, POSTs of over 32 KiB, or other forms than those of pagers and of notices about cookies."
 	case c == WarnConsentWall:
 		return consentWallAdvice + "If the site keeps the answer in a session, set cookies to all. " + ownConsentAdvice
@@ -229,5 +248,5 @@ func (s Skip) IsTrap() bool {
 
 // TrapAdvice is the advice for WarnTrapSuspected once a pattern of URLs is known to keep growing.
 func TrapAdvice(pattern string) string {
-	return "URLs like the example keep leading to more of their kind, and crowd out the rest of the crawl. If they are not needed, add this to scope.exclude: " + pattern
+	return "URLs like the example keep leading to more of their kind, and crowd out the rest of the crawl. If you do not need such URLs, add this pattern to scope.exclude: " + pattern
 }

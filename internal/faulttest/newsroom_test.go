@@ -63,6 +63,8 @@ type outlet struct {
 	asked             map[string]int       // by path
 	askers            map[string]bool      // the workers
 	began             []time.Time          // its requests
+
+	raw func(*http.Request) string // if it returns something, that is sent in place of the answer, and the connection is closed
 }
 
 func (o *outlet) url(path string) string { return "http://" + o.host + path }
@@ -279,6 +281,13 @@ func (n *newsroom) serve(node string, conn net.Conn) {
 		}
 		n.mu.Lock()
 		o, path := n.outlets[asked.Host], asked.URL.Path
+		if o.raw != nil {
+			if answer := o.raw(asked); answer != "" {
+				n.mu.Unlock()
+				sendRaw(conn, answer)
+				return
+			}
+		}
 		if o.special[asked.RequestURI][0] != "" {
 			path = asked.RequestURI
 		}

@@ -110,3 +110,21 @@ func TestTheItemsOfAListThatIsCutShortAreSavedAsSeeds(t *testing.T) {
 		t.Error("the advice has not helped")
 	}
 }
+
+func TestAControlThatMightChangeSomethingIsFollowedOnceTheAdviceIs(t *testing.T) {
+	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/" {
+			io.WriteString(w, `<!DOCTYPE html><p>`+strings.Repeat("The text. ", 20)+`</p><button onclick="fetch('/res' + 'ults').then(r => r.text()).then(text => document.body.append(text))">Vote</button><script></script>`)
+		}
+	})
+	request := localtest.Hasty("http://a.test/")
+	done := web.Finished(t, request)
+	if got := web.take("GET a.test/results"); len(got) > 0 || !strings.Contains(adviceOf(done, crawl.WarnClickWithheld), "clicks set to all") {
+		t.Fatalf("it fetched %q, and warned of %+v", got, done.Warnings)
+	}
+	request.Clicks = new(crawl.ClicksAll)
+	done = web.Finished(t, request)
+	if got := web.take("GET a.test/results"); len(got) != 1 || warns(done, crawl.WarnClickWithheld) {
+		t.Errorf("the advice has led to %q, and %+v", got, done.Warnings)
+	}
+}
