@@ -48,3 +48,7 @@ A change of a tenant's limits holds up the reads of that tenant's crawls, since 
 - The expected failures of 108, 119, 162 and 618 are deleted. They are limits.
 
 An independent check read the replacements in `backup`, `lab/e2e` and `lab/promises`. Each old assertion was one that the lease or the waiting reads replace, and the new ones demand the 503 and the old answer in its result. Row 78 still holds every other status to its old time. The test of a deleted crawl without files asserts a limit, and no longer a fault. The reads that were missed are [1971](bugs/1971-a-401-confirms-a-deletion.md).
+
+A second independent check read `TestNoChangeIsConfirmedUntilTheStoreHasIt`. Its old last read expected 200 for a list with an unconfirmed block, which no read may give now. The new read demands the 503, and the same single block in its result.
+
+`TestAReadWaitsForTheChangesThatItShowsAndForNoOthers` used the list of webhooks as a read that none of its changes delays. That list now waits for changes to crawls ([bug 2080](bugs/2080-webhook-counts-unconfirmed-events.md)), so the test reads the seed lists in its place. This replacement has not had an independent check.

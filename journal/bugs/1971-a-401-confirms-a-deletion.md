@@ -10,6 +10,6 @@ Status: mended
 
 **Fix.** The refusal of a token or link waits like a read, and is a 503 if the store still lacks a change to any token. Those routes name the further topics. A download by link had a crawl's new name in its file name, and now has only the crawl's id until the store has the name.
 
-**Cost.** In such an outage a mistyped token gets 503 too, since a deleted token no longer names its tenant. A webhook's count of `pending` events still includes those of unconfirmed changes. None of them is sent until the store has its change.
+**Cost.** In such an outage a mistyped token gets 503 too, since a deleted token no longer names its tenant.
 
 **Test.** `TestATokenIsRefusedForGoodOnlyOnceTheStoreHasItsEnd`, `TestADownloadDoesNotGetANameThatTheStoreLacks`, `TestABlocksCountWaitsForTheDeletionOfACollection` and `TestAReadWaitsForTheChangesThatItShowsAndForNoOthers` in `internal/coordinator/server`.

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -24,6 +25,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/backup"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -145,7 +147,7 @@ func TestAReadWaitsForTheChangesThatItShowsAndForNoOthers(t *testing.T) {
 				}
 				began := time.Now()
 				o.want(200, "library", "GET /v1/crawls/"+other, "")
-				o.want(200, "library", "GET /v1/webhooks", "")
+				o.want(200, "library", "GET /v1/seed-lists", "")
 				o.want(200, "operator", "GET /v1/cluster", "")
 				for _, list := range []string{"crawls", "collections", "schedules", "blocks", "tokens", "me"} {
 					o.want(200, "museum", "GET /v1/"+list, "")
@@ -213,21 +215,38 @@ func TestADownloadDoesNotGetANameThatTheStoreLacks(t *testing.T) {
 	})
 }
 
+// submit makes a crawl, which the one worker then holds, and returns its id.
+func (o *outage) submit() string {
+	o.renew()
+	return o.want(201, "library", "POST /v1/crawls", someCrawl)["id"].(string)
+}
+
+func (o *outage) renew() *wire.RenewReply {
+	lease, err := o.ledger.Renew(o.ctx, &wire.RenewRequest{Lease: &wire.Lease{Id: "w", Name: "w", Slots: 64}})
+	if err != nil {
+		o.Error(err)
+	}
+	return lease
+}
+
+func (o *outage) commitOnePage(id string) {
+	c, _ := o.ledger.Crawl(o.ctx, ledger.Latest, id)
+	reply, err := o.ledger.Commit(o.ctx, &wire.CommitRequest{Lease: "w", Commits: []*wire.Commit{{
+		Crawl: id, Token: c.Head.Token, Epoch: o.renew().GetEpoch(), Version: c.Version, Generation: 1,
+		Position: &wire.Position{Sequence: 1, Saved: 1, Discovered: 1, ArchiveBytes: 1},
+	}}})
+	if err != nil || reply.Results[0].Rejected {
+		o.Error(err, reply)
+	}
+}
+
 func TestAReadThatHasWaitedForACancelHasTheFinalCounts(t *testing.T) {
 	for _, delay := range []time.Duration{100 * time.Millisecond, 400 * time.Millisecond, 800 * time.Millisecond} {
 		for _, read := range []string{"/v1/crawls/ID", "/v1/crawls"} {
 			simulateOutage(t, func(o *outage) {
-				lease, err := o.ledger.Renew(o.ctx, &wire.RenewRequest{Lease: &wire.Lease{Id: "w", Name: "w", Slots: 64}})
-				id := o.want(201, "library", "POST /v1/crawls", someCrawl)["id"].(string)
-				c, _ := o.ledger.Crawl(o.ctx, ledger.Latest, id)
+				id := o.submit()
 				o.objects.SetHook(func(storetest.Call) storetest.Fault { return storetest.Fault{Delay: delay} })
-				reply, failure := o.ledger.Commit(o.ctx, &wire.CommitRequest{Lease: "w", Commits: []*wire.Commit{{
-					Crawl: id, Token: c.Head.Token, Epoch: lease.GetEpoch(), Version: c.Version, Generation: 1,
-					Position: &wire.Position{Sequence: 1, Saved: 1, Discovered: 1, ArchiveBytes: 1},
-				}}})
-				if err != nil || failure != nil || reply.Results[0].Rejected {
-					t.Fatal(err, failure, reply)
-				}
+				o.commitOnePage(id)
 				var cancel sync.WaitGroup
 				defer cancel.Wait()
 				cancel.Go(func() { o.want(200, "library", "POST /v1/crawls/"+id+"/cancel", "") })
@@ -239,6 +258,49 @@ func TestAReadThatHasWaitedForACancelHasTheFinalCounts(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAListHasTheFinalCountsOfCrawlsThatAreCancelledWhileItWaits(t *testing.T) {
+	simulateOutage(t, func(o *outage) {
+		const delay = 200 * time.Millisecond
+		var ids []string
+		for range 12 {
+			ids = append(ids, o.submit())
+		}
+		o.objects.SetHook(func(storetest.Call) storetest.Fault { return storetest.Fault{Delay: delay} })
+		var cancels sync.WaitGroup
+		defer cancels.Wait()
+		for i, id := range ids {
+			cancels.Go(func() {
+				time.Sleep(time.Duration(i) * delay)
+				o.commitOnePage(id)
+				o.want(200, "library", "POST /v1/crawls/"+id+"/cancel", "")
+			})
+		}
+		time.Sleep(delay * 3 / 2)
+		var breach error
+		for _, listed := range o.want(200, "library", "GET /v1/crawls", "")["crawls"].([]any) {
+			if c := listed.(map[string]any); c["state"] == "cancelled" && c["progress"].(map[string]any)["saved"] != 1.0 {
+				breach = fmt.Errorf("a crawl that was cancelled with one page has %v", c["progress"])
+			}
+		}
+		knownbug.Shows(t, "2046", breach)
+	})
+}
+
+func TestAWebhooksCountWaitsForTheChangesThatMadeItsEvents(t *testing.T) {
+	simulateOutage(t, func(o *outage) {
+		id := o.submit()
+		hook := o.want(201, "library", "POST /v1/webhooks", `{"url": "http://hooks.test/"}`)["id"].(string)
+		o.setStore(storetest.ErrInjected)
+		o.unconfirmed("library", "POST /v1/crawls/"+id+"/cancel", "")
+		for _, read := range []string{"GET /v1/webhooks", "GET /v1/webhooks/" + hook} {
+			if result := o.unconfirmed("library", read, ""); !strings.Contains(result, `"pending":1`) {
+				t.Errorf("%s has the result %s", read, result)
+			}
+		}
+		o.want(200, "museum", "GET /v1/webhooks", "")
+	})
 }
 
 func TestALaterChangeOfATenantDoesNotHideThatOfItsLimits(t *testing.T) {
