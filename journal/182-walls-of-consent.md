@@ -31,6 +31,7 @@ A page's source is now read too, for crawls without a browser ([1953](bugs/1953-
 - The first fix of 1950 wanted a page without any link. That lost a wall in an unknown language, which linked to its imprint.
 
 ## Tests that were replaced
-Nobody but their author has checked these two changes.
 - `TestANoticeThatOnlyTheBrowserMindsCostsNoRequest` had a page of two words, which looks like [a wall that hides its notice](bugs/1957-wall-that-hides-its-notice.md). Its page now has 40 words. The assertion is the same.
 - `TestTheItemsOfAListThatIsCutShortAreSavedAsSeeds` had its item at a box's end, where the browser now finds it. The item now lies in the middle. The assertions are the same.
+
+An independent check found the second change as strict. The first change had left the page of two words without a test, although that page now costs a second request. `TestANoticeOnAnAlmostEmptyPageCostsOneRequestAndNoWarning` has the old page, and demands exactly two requests and no warning.

@@ -231,6 +231,8 @@ func (c WarningCode) AdviceUnder(spec *Spec) string {
 	switch {
 	case spec.IsPassive() && (c == WarnNotCaptured || c == WarnConsentWall):
 		return c.Advice() + " This crawl's settings are from an earlier release, and send no form or consent at all. So start a new crawl or schedule, and not a retry."
+	case c == WarnClickWithheld && spec.IsSignedIn():
+		return c.Advice() + " No setting of clicks helps if the control accepts a notice about cookies. " + ownConsentAdvice
 	case spec.Posts != PostsAll:
 	case c == WarnNotCaptured:
 		return "These pages make requests that the crawl did not send, so the content from the answers is missing. If the requests are POSTs to another host, give a seed at that host. " +

@@ -177,6 +177,9 @@ func TestASignedInCrawlAgreesToNothingButTakesItsUsersConsent(t *testing.T) {
 			if got, _ := sites.stories(name); sent || (got == 3) != (cookie == "agreed") || strings.Contains(adviceOf(done, crawl.WarnConsentWall), "your own browser") != (got == 0) {
 				t.Errorf("%s, with the cookie %s: it got %d stories, agreed: %t, and warned of %+v", name, cookie, got, sent, done.Warnings)
 			}
+			if advice := adviceOf(done, crawl.WarnClickWithheld); advice != "" && !strings.Contains(advice, "your own browser") {
+				t.Errorf("%s, with the cookie %s and clicks %s: nothing in this advice helps: %s", name, cookie, clicks, advice)
+			}
 		}
 	}
 }
@@ -187,6 +190,17 @@ func TestANoticeThatOnlyTheBrowserMindsCostsNoRequest(t *testing.T) {
 	})
 	done := web.Finished(t, localtest.Hasty("http://a.test/page"))
 	if got := web.take("GET a.test/page"); len(got) != 1 || warns(done, crawl.WarnConsentWall) {
+		t.Errorf("it fetched %q, and warned of %+v", got, done.Warnings)
+	}
+}
+
+// Such a page looks like a wall that hides its notice, and only asking again tells them apart.
+func TestANoticeOnAnAlmostEmptyPageCostsOneRequestAndNoWarning(t *testing.T) {
+	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprint(w, `<!DOCTYPE html><p>The text.</p><dialog id=d class=cookies>We use cookies.`+button(setCookie+`location.reload()`)+`</dialog><script>document.cookie || d.show()</script>`)
+	})
+	done := web.Finished(t, localtest.Hasty("http://a.test/page"))
+	if got := web.take("GET a.test/page"); len(got) != 2 || warns(done, crawl.WarnConsentWall) {
 		t.Errorf("it fetched %q, and warned of %+v", got, done.Warnings)
 	}
 }
