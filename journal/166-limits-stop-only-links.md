@@ -33,3 +33,5 @@ Links that were excluded while they were queued are not kept. Users exclude a tr
 - Three tests had been loosened to allow `not_rendered` for look-alikes, and so had the lab's audit and `lab/sites`. All are as strict as before again ([bug 1910](bugs/1910-look-alikes-warned-of.md)). `judgeRenderWarnings` also let a cancelled crawl warn `render_incomplete`, and no longer does. The other replacements ask for what the rules demand.
 - `TestLimitForEachHostIsExactAmidAStormOfFaults` and `TestACrawlThatBeginsWhileTheOnlyRendererIsAwayWaitsForIt` had failed between the change and the change of their judges. The old judges bring both failures back: the page beyond the limit is a redirect's target, and the crawl that warns `needs_browser` was cancelled.
 - `TestLiftingAnExclusionWarnsOfTheQueuedURLsThatItHasCost` used a seed, which now returns. It uses a queued link, under the name `TestLiftingAnExclusionWarnsOfTheQueuedLinksThatItHasCost`.
+
+A second independent check found that test as strict as before, and `judgeRenderWarnings` looser only by the warnings that a cancel must now give. It also reviewed the queue of excluded seeds in `frontier/excludedseeds.go`, and found no loss and no double count. A seed leaves that queue and returns under one lock, and the queue's counts are in the same commit as its items. `TestExcludedSeedsAreSavedOnceThroughCrashesAndRepeatedLifts` adds what no test had: patterns that come and go repeatedly, crashes that lose uncommitted work, and lifts that only the next holder hears of. It passed with 600 seeds. It does not spill the frontier.

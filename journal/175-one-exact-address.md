@@ -36,5 +36,9 @@ All but the last three are in `internal/coordinator/public`.
 
 An independent check compared each of these with its old form. Each old assertion is one that the rule replaces, and each new one is as strict. The expected failures that were deleted are those of four limits, which `docs/limits.md` explains.
 
+A second independent check read two later changes.
+- `TestManyCapturesOfAURLAreListedByPeriods` relied on `www2.` answering for `www.` ([bug 1933](bugs/1933-www2-answers-for-www.md)). It has other captures now, and the same assertions.
+- `TestAJSONFeedIsFetchedByEveryRun…` demanded a skip by a parameter's name alone, which the rule forbids. It now names the exact requests of four runs instead of two. It also uses `msclkid` in place of `fbclid`, because a watch never skips `?fbclid=2&id=1` now. That costs requests and loses nothing ([bug 1930](bugs/1930-watch-skips-by-a-parameters-name.md)).
+
 ## Links that were cited before
 That check also took 281 links from the TimeMaps of format 11, for about 45 odd URLs, and opened them after the upgrade. All links to a 200, a redirect or a 404 showed the same record. A link of 14 digits to a 403 or a 503 now shows the nearest good capture, as the rule says. Nineteen pages of the lab's seven sites replayed with the same text and the same missing files as before, by public links and by a replay link.

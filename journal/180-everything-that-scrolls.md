@@ -15,4 +15,4 @@
 
 ## Tests that were replaced
 - `TestEndlessListsEnd` wanted an endless list to end after exactly 50 screens. It now wants the list to end between 100 and 150 batches, with a warning. Its cursor's 101st query is reported in `Cut`, and no longer in `Uncaptured`. An independent check found the replacement as strict: it bounds the list on both sides, and demands the warning.
-- The first case of `TestABoxThatIsNotScrolledToItsEndSaysSo` wanted a warning for a long box that never loads anything, which was a false one. Its box now loads something far down, and must warn. The author of that change replaced it, and nobody else has checked that.
+- The first case of `TestABoxThatIsNotScrolledToItsEndSaysSo` wanted a warning for a long box that never loads anything, which was a false one. Its box now loads something far down, and must warn. An independent check agreed. `TestWhateverScrollsIsScrolled` now demands no warning beside such a box, so both sides are tested. The change has a cost: a box that loads things only in its middle used to warn and now does not, as `docs/limits.md` says.

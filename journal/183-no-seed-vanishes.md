@@ -37,3 +37,7 @@ A table without a header is accepted if its rows are plainly parted, as in `http
 - Two tests of the notes expect the names of columns and the numbers of lines.
 
 An independent check found the replacements for quotes and notes as strict. It found those for lists wrong, since they asserted a refusal of lists that read as no table. The three lists are back in `TestFilesAsPeopleSaveThemGiveTheirSeeds`, and only lists such as `?tags=mill,river` name their format. The untidy tables of one line may now be read as one URL, with a note.
+
+A second independent check read those last changes.
+- The two lists that left `TestATextThatReadsBothWays…` still had their seeds checked, but no longer their reading as a table. `TestURLsWithSeparatorsOfTheirOwnNeedNoFormat` now checks that reading.
+- The exception for one line is less strict than before, but each such line still gives a note. The exception covers 19 of the 20,000 tables, such as `http://s0.org/?p=1,7`, and each could be a URL. The test now fails if the exception covers over 25.

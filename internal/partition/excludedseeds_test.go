@@ -3,8 +3,10 @@ package partition
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -66,5 +68,57 @@ func TestALimitCountsAllTheSeedsThatALiftedExclusionBringsBack(t *testing.T) {
 		if got := b.head.Position.Skips[string(crawl.StopSeconds)]; got != 1+seeds {
 			t.Errorf("it counts %d of %d", got, 1+seeds)
 		}
+	})
+}
+
+func TestExcludedSeedsAreSavedOnceThroughCrashesAndRepeatedLifts(t *testing.T) {
+	overSeeds(t, func(t *testing.T, _ uint64, random *rand.Rand) {
+		patterns := []string{"/a/", "/b/", "/c/"}
+		var seeds []string
+		for n := range 30 {
+			seeds = append(seeds, fmt.Sprintf("http://h%d.test%s%d", 1+n%2, patterns[n%3], n))
+		}
+		b := newBench(t, func(s *crawl.Spec) { s.Scope.Exclude, s.Seeds = patterns, append(s.Seeds, seeds...) })
+		lifted := false
+		b.site = func(task *wire.Task) *wire.Result {
+			if task.Url == homePage && !lifted { // It keeps the crawl from ending.
+				return &wire.Result{Outcome: wire.Outcome_UNSENT}
+			}
+			return &wire.Result{Status: 200}
+		}
+		exclude := func(patterns []string) {
+			if random.IntN(2) == 0 {
+				b.change(func(s *crawl.Spec) { s.Scope.Exclude = patterns })
+			} else { // Only the next holder hears of the change.
+				b.spec.Scope.Exclude = patterns
+				b.takeOver()
+			}
+		}
+		for range 60 {
+			switch random.IntN(8) {
+			case 0:
+				exclude(slices.DeleteFunc(slices.Clone(patterns), func(string) bool { return random.IntN(4) == 0 }))
+			case 1:
+				b.takeOver()
+			case 2, 3:
+				b.commit()
+			default:
+				b.advance(100 * time.Millisecond)
+				b.visit()
+			}
+		}
+		exclude(nil)
+		lifted = true
+		b.stepUntil(b.hasEnded)
+		archived := b.archived()
+		for _, url := range seeds {
+			if archived[url] != 1 {
+				t.Errorf("%s is saved %d times", url, archived[url])
+			}
+		}
+		if end := b.head.Position; end.Saved != int64(1+len(seeds)) || end.Saved+end.Failed != end.Discovered {
+			t.Errorf("it ended with %v", end)
+		}
+		b.wantWarningCounts(nil)
 	})
 }

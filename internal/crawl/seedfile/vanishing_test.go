@@ -41,6 +41,11 @@ func TestURLsWithSeparatorsOfTheirOwnNeedNoFormat(t *testing.T) {
 	} {
 		texts = append(texts, fmt.Sprintf(url, 1), lines(50, func(i int) string { return fmt.Sprintf(url, i) }))
 	}
+	for text, cut := range map[string]string{"http://a.org/0,1518,74,00.html\nhttp://a.org/1,1518,75,00.html": "http://a.org/0 http://a.org/1", "http://a.org/x.jsp;jsessionid=1": "http://a.org/x.jsp"} {
+		if seeds, _, err := read(Table.Mark(strings.NewReader(text))); strings.Join(seeds, " ") != cut { // as the note advises
+			t.Errorf("as a table, %q gives %q, %v", text, seeds, err)
+		}
+	}
 	for _, text := range append(texts, "http://a.org/?ids=1,2,3", "http://a.org/?tags=mill,river", "a.org/title,79cfc278", "http://a.org/maps/@51.5,-0.1,12z", "http://a.org/css?family=A|B") {
 		seeds, notes, err := read(strings.NewReader(text))
 		if got := strings.ReplaceAll(strings.Join(seeds, "\n"), "%7C", "|"); got != trim(text) || !strings.Contains(fmt.Sprint(notes), "part of its URL") {
@@ -61,7 +66,7 @@ func TestAURLOutsideTheSeedsColumnIsNamedByItsLine(t *testing.T) {
 }
 
 func TestEachURLOfAnUntidyTableGivesASeedANoteOrAnError(t *testing.T) {
-	accepted := 0
+	accepted, pasted := 0, 0
 	for seed := range uint64(20_000) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		pick := func(from ...string) string { return from[random.IntN(len(from))] }
@@ -89,7 +94,7 @@ func TestEachURLOfAnUntidyTableGivesASeedANoteOrAnError(t *testing.T) {
 			continue
 		}
 		if strings.Count(text, "\n") == 1 && strings.Contains(fmt.Sprint(notes), "part of its URL") { // One line alone is also a URL that was pasted.
-			want = strings.Fields(text)
+			want, pasted = strings.Fields(text), pasted+1
 		}
 		want = slices.DeleteFunc(want, func(url string) bool {
 			line := 1 + strings.Count(text[:strings.Index(text, url)], "\n")
@@ -99,7 +104,7 @@ func TestEachURLOfAnUntidyTableGivesASeedANoteOrAnError(t *testing.T) {
 			t.Errorf("seed %d: %q gives %q, with the notes %q", seed, text, seeds, notes)
 		}
 	}
-	if accepted < 5000 {
-		t.Errorf("only %d tables were accepted", accepted)
+	if accepted < 5000 || pasted > 25 {
+		t.Errorf("%d tables were accepted, and %d of them were taken for one URL", accepted, pasted)
 	}
 }
