@@ -208,6 +208,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 189 | [The ledger is divided by subject](189-the-ledger-is-divided-by-subject.md) |
 | 190 | [The API is divided by subject](190-the-api-is-divided-by-subject.md) |
 | 191 | [Ten more reports, and bounds for tiles](191-ten-more-reports.md) |
+| 192 | [Every warning's advice is tested](192-every-warnings-advice-is-tested.md) |
 
 ## Bugs
 Each bug that was known at format 8 or found since has a file in [bugs](bugs). An earlier one stands at the end of the decision that it changed. "Open" there means open at the time; the [known issues](../docs/known-issues.md) are those of today.

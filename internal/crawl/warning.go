@@ -1,5 +1,7 @@
 package crawl
 
+import "strings"
+
 // A WarningCode names one way in which an archive can lack what its user expects.
 type WarningCode string
 
@@ -224,10 +226,25 @@ func (c WarningCode) Advice() string {
 const consentWallAdvice = "These URLs led only to a notice that asks for consent, and the pages behind the notice are missing. " +
 	"Only a browser can accept a notice, so the cluster needs a renderer, and the crawl needs render set to auto and clicks set to safe. "
 
-const ownConsentAdvice = "A crawl that is signed in agrees to nothing. For such a crawl, or if nothing else helps, agree in your own browser, save the browser's session, and crawl with that session."
+const ownConsentAdvice = "A crawl that is signed in agrees to nothing. For such a crawl, or if nothing else helps, agree in your own browser, save the browser's session, and crawl again with that session."
 
-// AdviceUnder is Advice for a crawl with these settings, and so does not recommend what the crawl has already.
+const onlyNewAdvice = " When you crawl again, do so once without only_new. Otherwise the new crawl may skip these pages, because the collection has them already."
+
+// AdviceUnder is Advice for a crawl with these settings. It does not recommend what the crawl has already, and says if only_new is in the way.
 func (c WarningCode) AdviceUnder(spec *Spec) string {
+	advice := c.adviceForPosts(spec)
+	if spec.OnlyNew != nil && strings.Contains(strings.ToLower(advice), "crawl again") && !c.isMendedByOnlyNew() {
+		advice += onlyNewAdvice
+	}
+	return advice
+}
+
+// isMendedByOnlyNew reports whether a crawl with only_new gets what is missing, once its limit is higher or its scope is wider.
+func (c WarningCode) isMendedByOnlyNew() bool {
+	return c == WarnCrawlLimit || c == WarnHostLimit || c == WarnDomainLimit || c == WarnDepthLimit || c == WarnEmbedsLeft || c == WarnFilesLeftOut
+}
+
+func (c WarningCode) adviceForPosts(spec *Spec) string {
 	switch {
 	case spec.IsPassive() && (c == WarnNotCaptured || c == WarnConsentWall):
 		return c.Advice() + " This crawl's settings are from an earlier release, and send no form or consent at all. So start a new crawl or schedule, and not a retry."

@@ -70,10 +70,11 @@ type adviceCase struct {
 }
 
 const (
-	noAnswer     = "\r\n"
-	goalLink     = `<a href="/goal">more</a>`
-	noFollow     = `<meta name=robots content=nofollow>`
-	withPassword = `"headers": {"Authorization": "Bearer 4f1c9a77b2e05d38a6"}`
+	usualSettings = `"weight": 1`
+	noAnswer      = "\r\n"
+	goalLink      = `<a href="/goal">more</a>`
+	noFollow      = `<meta name=robots content=nofollow>`
+	withPassword  = `"headers": {"Authorization": "Bearer 4f1c9a77b2e05d38a6"}`
 )
 
 func withSession(host, value string) string {
@@ -103,7 +104,11 @@ func checkingCookies(r *http.Request) string {
 
 func adviceCases() []adviceCase {
 	home, goal := rawSite{"a.test/": rawLink("/goal")}, rawSite{"a.test/goal": rawPage("")}
-	twoSteps := rawSite{"a.test/": rawLink("/next"), "a.test/next": rawLink("/goal")}
+	behindNext := func(target string) rawSite {
+		return rawSite{"a.test/": rawLink("/next"), "a.test/next": rawLink(target)}
+	}
+	twoSteps := behindNext("/goal")
+	illustrated := rawSite{"a.test/": rawLink("/next"), "a.test/next": rawPage(`<img src="/goal">`)}
 	withGoal := func(answer string) rawSite { return rawSite{"a.test/": rawLink("/goal"), "a.test/goal": answer} }
 	longPage := rawPage(strings.Repeat("More words. ", 500) + goalLink)
 	linksToLong := rawSite{"a.test/": rawLink("/long"), "a.test/long": longPage}
@@ -140,6 +145,17 @@ func adviceCases() []adviceCase {
 		},
 		{code: crawl.WarnTruncated, name: "limit", says: "higher limit", site: linksToLong, settings: `"limits": {"max_body_bytes": 1000}`, retry: `{"limits": {"max_body_bytes": 100000}}`},
 		{code: crawl.WarnTruncated, name: "broke off", says: "retry", site: rawSite{"a.test/": rawLink("/long"), "a.test/long": longPage[:1000]}, mended: linksToLong, retry: "{}"},
+		{code: crawl.WarnEmbedsLeft, name: "higher limit", says: "higher limit", site: illustrated, settings: `"limits": {"max_pages": 2}`, again: `"limits": {"max_pages": 3}`},
+		{code: crawl.WarnEmbedsLeft, name: "other limit", says: "max_pages_per_host", site: illustrated, settings: `"limits": {"max_pages": 2}`, again: `"limits": {"max_pages_per_host": 2}`},
+		{code: crawl.WarnBotFilter, says: "retry", site: withGoal(rawAnswer(403, "<html><title>Just a moment</title><script>window._cf_chl_opt = {}</script>")), mended: goal, retry: "{}"},
+		{
+			code: crawl.WarnTruncated, name: "time", says: "higher limit", settings: `"limits": {"fetch_timeout_ms": 15000}`, retry: `{"limits": {"fetch_timeout_ms": 60000}}`,
+			site: rawSite{"a.test/": rawLink("/long"), "a.test/long": longPage[:1000] + rawPause + longPage[1000:2000] + rawPause + longPage[2000:]},
+		},
+		{
+			code: crawl.WarnFilesLeftOut, says: "any_host", site: behindNext("http://b.test/goal.pdf"), goal: "http://b.test/goal.pdf",
+			settings: `"scope": {"linked_files": "in_scope"}`, again: `"scope": {"linked_files": "any_host"}`,
+		},
 		{
 			code: crawl.WarnLive, says: "fetch_timeout_ms", again: `"limits": {"fetch_timeout_ms": 600000}`,
 			site: rawSite{"a.test/": rawLink("/slow"), "a.test/slow": "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\n\r\n<html>" + strings.Repeat(strings.Repeat("More words. ", 2000)+rawPause, 15) + goalLink},
@@ -152,12 +168,12 @@ func adviceCases() []adviceCase {
 			code: crawl.WarnSearchCutShort, says: "as seeds", seeds: []string{"http://a.test/", "http://a.test/goal"},
 			site: rawSite{"a.test/": rawLink("/damaged"), "a.test/damaged": rawAnswer(200, "\x1f\x8b\x08 is no gzip", "Content-Encoding: gzip")},
 		},
-		{code: crawl.WarnTrapSuspected, name: "growing, as a seed", says: "as seeds", site: rawSite{"a.test/": rawLink(longURL)}, goal: longURL, seeds: []string{longURL}},
-		{code: crawl.WarnTrapSuspected, name: "growing", says: "skip_traps", site: rawSite{"a.test/": rawLink(longURL)}, goal: longURL, again: skippingNoTraps},
-		{code: crawl.WarnTrapSuspected, name: "wiki, as a seed", says: "as seeds", site: rawSite{"a.test/": rawLink(wikiEditor)}, goal: wikiEditor, seeds: []string{wikiEditor}},
-		{code: crawl.WarnTrapSuspected, name: "wiki", says: "skip_traps", site: rawSite{"a.test/": rawLink(wikiEditor)}, goal: wikiEditor, again: skippingNoTraps},
+		{code: crawl.WarnTrapSuspected, name: "growing, as a seed", says: "as seeds", site: behindNext(longURL), goal: longURL, seeds: []string{longURL}},
+		{code: crawl.WarnTrapSuspected, name: "growing", says: "skip_traps", site: behindNext(longURL), goal: longURL, again: skippingNoTraps},
+		{code: crawl.WarnTrapSuspected, name: "wiki, as a seed", says: "as seeds", site: behindNext(wikiEditor), goal: wikiEditor, seeds: []string{wikiEditor}},
+		{code: crawl.WarnTrapSuspected, name: "wiki", says: "skip_traps", site: behindNext(wikiEditor), goal: wikiEditor, again: skippingNoTraps},
 		{
-			code: crawl.WarnActionSkipped, says: "scope.include", site: rawSite{"a.test/": rawLink("/logout")}, goal: "http://a.test/logout",
+			code: crawl.WarnActionSkipped, says: "scope.include", site: behindNext("/logout"), goal: "http://a.test/logout",
 			settings: withPassword, again: withPassword + `, "scope": {"include": ["/logout"]}`,
 		},
 		{code: crawl.WarnDepthLimit, says: "higher limit", site: twoSteps, settings: `"scope": {"max_depth": 1}`, again: `"scope": {"max_depth": 2}`},
@@ -212,7 +228,7 @@ func (n *newsroom) openRaw(site rawSite, guard func(*http.Request) string) {
 func (n *newsroom) crawlSeeds(seeds []string, settings string) (c api.Crawl) {
 	n.Helper()
 	if !strings.Contains(settings, `"seeds"`) {
-		settings = fmt.Sprintf(`"seeds": ["%s"], %s`, strings.Join(seeds, `", "`), cmp.Or(settings, `"weight": 1`))
+		settings = fmt.Sprintf(`"seeds": ["%s"], %s`, strings.Join(seeds, `", "`), settings)
 	}
 	n.call("POST /v1/crawls", "{"+settings+"}", &c)
 	return n.ended(c)
@@ -236,17 +252,23 @@ func adviceOf(c api.Crawl, code crawl.WarningCode) string {
 
 func TestAUserWhoFollowsAWarningsAdviceGetsThePage(t *testing.T) {
 	for _, c := range adviceCases() {
-		t.Run(strings.TrimSpace(string(c.code)+" "+c.name), func(t *testing.T) {
-			t.Parallel()
-			inNewsroom(t, upkeep.DefaultPolicy(), c.follow)
-		})
+		for _, kind := range []string{"crawl", "watch"} {
+			t.Run(strings.TrimSpace(fmt.Sprint(kind, " ", c.code, " ", c.name)), func(t *testing.T) {
+				t.Parallel()
+				inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) { c.follow(n, kind == "watch") })
+			})
+		}
 	}
 }
 
-func (c adviceCase) follow(n *newsroom) {
+func (c adviceCase) follow(n *newsroom, isWatch bool) {
 	site, seeds, goal := maps.Clone(c.site), []string{"http://a.test/"}, cmp.Or(c.goal, "http://a.test/goal")
 	n.openRaw(site, c.guard)
-	first := n.crawlSeeds(seeds, c.settings)
+	common := `, "collection": "news"`
+	if isWatch {
+		common += ", " + onlyNew
+	}
+	first := n.crawlSeeds(seeds, cmp.Or(c.settings, usualSettings)+common)
 	if !strings.Contains(adviceOf(first, c.code), c.says) || n.hasSaved(first, goal) {
 		n.Fatalf("the first crawl has the page already, or does not advise %q: %+v, %+v", c.says, first.Progress, first.Warnings)
 	}
@@ -261,7 +283,10 @@ func (c adviceCase) follow(n *newsroom) {
 		n.call("POST /v1/crawls/"+first.ID+"/retry", c.retry, &next)
 		next = n.ended(next)
 	} else {
-		next = n.crawlSeeds(seeds, cmp.Or(c.again, c.settings))
+		if strings.Contains(adviceOf(first, c.code), "without only_new") {
+			common = `, "collection": "news"`
+		}
+		next = n.crawlSeeds(seeds, cmp.Or(c.again, c.settings, usualSettings)+common)
 	}
 	if !n.hasSaved(next, goal) {
 		n.Errorf("the advice has not got %s: %+v, %+v", goal, next.Progress, next.Warnings)
@@ -272,7 +297,7 @@ func TestAProtectedFilmIsWarnedOfAndNoSettingIsAdvised(t *testing.T) {
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		const playlist = "#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXT-X-KEY:METHOD=SAMPLE-AES,URI=\"skd://key\",KEYFORMAT=\"com.apple.streamingkeydelivery\"\n#EXTINF:4,\n1.ts\n#EXT-X-ENDLIST\n"
 		n.openRaw(rawSite{"a.test/": rawPage(`<video src="/film.m3u8">`), "a.test/film.m3u8": rawAnswer(200, playlist, "Content-Type: application/x-mpegURL")}, nil)
-		if c := n.crawlSeeds([]string{"http://a.test/"}, ""); !strings.Contains(adviceOf(c, crawl.WarnProtected), "No setting helps") || !n.hasSaved(c, "http://a.test/1.ts") {
+		if c := n.crawlSeeds([]string{"http://a.test/"}, usualSettings); !strings.Contains(adviceOf(c, crawl.WarnProtected), "No setting helps") || !n.hasSaved(c, "http://a.test/1.ts") {
 			n.Errorf("the crawl has %+v, and warns %+v", c.Progress, c.Warnings)
 		}
 	})

@@ -75,7 +75,6 @@ var untestedSteps = map[string]string{
 	"certificate_invalid": "a retry after SSL_CERT_FILE has changed",
 	"cookies_forgotten":   "fewer seeds, or a session, when seeds set too many cookies",
 	"damaged":             "restoring the objects by hand; the test does not look at the warning",
-	"embeds_not_fetched":  "max_bytes or max_pages_per_host in place of max_pages",
 	"host_given_up":       "a higher host_patience_s",
 	"not_captured":        "a seed at the host of the POSTs",
 	"not_rendered":        "render set to all, after auto has passed over pages",
