@@ -117,7 +117,8 @@ func (c WarningCode) Advice() string {
 			"If the site keeps the answer in a session, also set cookies to all. " + ownConsentAdvice
 	case WarnClickWithheld:
 		return "Content behind the buttons or other controls of these pages may be missing. Either a control's request might change something at the site, as a vote does, or the page has too many controls to try. " +
-			"Try the example's controls in replay. If content is missing and all the controls are harmless, crawl again with clicks set to all."
+			"Try the example's controls in replay. If content is missing and all the controls are harmless, crawl again with clicks set to all. " +
+			"No setting makes a signed-in crawl accept a notice about cookies. For such a notice, agree in your own browser, save the browser's session, and crawl again with that session."
 	case WarnURLFailed:
 		return "These URLs gave no response, or still gave a server error at the last try, so their content is missing. The crawl log lists the URLs. Retry the crawl later."
 	case WarnURLBlocked:
