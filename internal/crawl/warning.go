@@ -55,6 +55,7 @@ const (
 	WarnTilesLimit       WarningCode = "tiles_limit_reached"
 	WarnScheme           WarningCode = "unsupported_scheme"
 	WarnBacklogFull      WarningCode = "backlog_full"
+	WarnBacklogGaps      WarningCode = "backlog_incomplete"
 	WarnStillExcluded    WarningCode = "excluded_for_good"
 	WarnFileBroken       WarningCode = "file_broken"
 	WarnFileInParts      WarningCode = "file_in_parts"
@@ -206,6 +207,10 @@ func (c WarningCode) Advice() string {
 	case WarnScheme:
 		return "Pages link to files by ftp or another scheme that the crawler does not speak, so the files are missing. The example is a page with such links, and the report lists the files' hosts. " +
 			"No setting fetches these links. If a host offers the same files by https, give the https addresses as seeds."
+	case WarnBacklogGaps:
+		return "The collection's backlog may lack URLs under these seeds, because a crawl was deleted or moved, or the backlog's file was lost or could not be written. " +
+			"This run has searched the earlier runs for such URLs, but the search can miss some. To fill any gap, crawl the seeds once without only_new and without limits. " +
+			"Give a page as a seed if the site no longer links to the page."
 	case WarnBacklogFull:
 		return "The collection's backlog had no room for these unsaved URLs, so the collection's watches will not fetch them. To get the URLs, crawl the seeds once without only_new and without limits."
 	case WarnStillExcluded:

@@ -3,6 +3,7 @@ package faulttest
 // These tests are of deleted crawls whose files stay.
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -10,6 +11,8 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // wantHeld looks both at the tenant's use and at the crawl's status.
@@ -152,5 +155,51 @@ func TestTheOperatorsBackupHasEveryFileThatIsStillKept(t *testing.T) {
 		if n.token = "operator"; len(n.backUp("")) > 0 {
 			n.Error("an erased file is listed")
 		}
+	})
+}
+
+func TestADamagedImportThatIsDiscardedGoesBesideAnImportThatNeverHadItsOriginals(t *testing.T) {
+	t.Parallel()
+	whenRetired(t, func(n *newsroom) {
+		damaged := n.imported("a.warc", foreignRecord("response", "http://unrelated.test/", "sha1:"+strings.Repeat("Z", 32), htmlOK+"\r\nother"))
+		n.loseUnseen("ended/segments/")
+		lacking := n.imported("b.warc", foreignRecord("revisit", "http://old.test/", someDigest, htmlOK+"\r\n"))
+		n.call("DELETE /v1/crawls/"+damaged.ID+"?discard=true", "", nil)
+		time.Sleep(15 * time.Minute)
+		var breach error
+		if kept := n.storedBytes("warc/" + damaged.ID); kept > 0 {
+			breach = fmt.Errorf("it keeps %d bytes: %+v", kept, n.use().Held)
+		}
+		knownbug.Shows(t, "2044", breach)
+		n.delete(lacking) // The known issue gives this advice.
+		n.awaitErased(damaged.ID)
+	})
+}
+
+// Deleting spends only a second on the pruned runs. A slow catalog stands in for the thousands of runs that take longer.
+func TestWASAPIListsNoPrunedRunOnceItsCollectionIsDeleted(t *testing.T) {
+	t.Parallel()
+	policy := upkeep.DefaultPolicy()
+	policy.MaxEnded = 0
+	inNewsroom(t, policy, func(n *newsroom) {
+		runs := n.retiredRuns(n.open(smallOutlet()), onlyNew)
+		files := func() int {
+			var page api.WebdataPage
+			n.call("GET /wasapi/v1/webdata", "", &page)
+			return len(slices.DeleteFunc(page.Files, func(f api.WebdataFile) bool { return f.Crawl != runs[1] }))
+		}
+		if files() == 0 {
+			n.Fatal("the pruned run is not listed to begin with")
+		}
+		n.slowCatalog.Store(true)
+		n.restart("c0")
+		n.deleteCollection("news")
+		n.slowCatalog.Store(false)
+		var breach error
+		if left := files(); left > 0 {
+			breach = fmt.Errorf("%d files of a pruned run are still listed", left)
+		}
+		knownbug.Shows(t, "2045", breach)
+		n.await("they have left the list", func() bool { return files() == 0 })
 	})
 }

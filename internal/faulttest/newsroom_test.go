@@ -175,7 +175,8 @@ type newsroom struct {
 	slowTables  atomic.Bool            // each read of a collection's tables takes five seconds
 	slow        atomic.Bool            // each read of an archive takes a second
 
-	slowSeeds atomic.Bool // each read of a seed list takes two
+	slowSeeds   atomic.Bool // each read of a seed list takes two
+	slowCatalog atomic.Bool // so does each read of the catalog
 
 	api, public http.Handler
 	token       string
@@ -235,6 +236,8 @@ func (n *newsroom) restart(node string) {
 			return storetest.Fault{Err: io.ErrUnexpectedEOF}
 		} else if n.slow.Load() && call.Op == storetest.Get && strings.HasPrefix(call.Name, "warc/") {
 			return storetest.Fault{Delay: second, Err: ctx.Err()}
+		} else if n.slowCatalog.Load() && call.Op == storetest.Get && strings.HasPrefix(call.Name, "catalog/") {
+			return storetest.Fault{Delay: 2 * second, Err: ctx.Err()}
 		} else if n.slowSeeds.Load() && call.Op == storetest.Get && strings.HasPrefix(call.Name, "seeds/") {
 			return storetest.Fault{Delay: 2 * second, Err: ctx.Err()}
 		}

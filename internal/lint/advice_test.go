@@ -18,6 +18,7 @@ var adviceTests = map[string]string{
 	"action_not_followed":        followsAdvice,
 	"address_refused":            "lab/e2e TestARetryGetsAPrivateAddressOnceTheWorkersAllowIt",
 	"backlog_full":               "internal/faulttest TestACrawlThatOverflowsTheBacklogWarnsAndPushesOutNoWatch",
+	"backlog_incomplete":         "internal/faulttest TestARunWarnsOnceIfItsBacklogMayBeIncomplete",
 	"bot_filter":                 "internal/coordinator/server TestASavedErrorThatIsAddedAsASeedIsSavedOnceAndARetryGetsIt",
 	"certificate_invalid":        "lab/e2e headersNeedACertificate",
 	"click_not_followed":         "internal/renderer TestAControlThatMightChangeSomethingIsFollowedOnceTheAdviceIs",

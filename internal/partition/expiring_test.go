@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/expiry"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -95,4 +96,29 @@ func TestMaxLinkedFilesIsExactWhateverCrashes(t *testing.T) {
 			t.Errorf("seed %d: %d URLs are saved, and it ended at %v", seed, len(b.archived()), end)
 		}
 	}
+}
+
+func TestLinksThatExpireAreFetchedInTimeIfOnlyABrowserFindsThem(t *testing.T) {
+	const records, files = 30, 8
+	b := newBench(t, func(s *crawl.Spec) { s.Render, s.Politeness.EmbedDelayMS = crawl.RenderAll, new(int64(1000)) })
+	late := b.repository(records, files, "bucket.test")
+	site, written := b.site, map[string]crawl.Links{}
+	b.site = func(task *wire.Task) *wire.Result {
+		result := site(task)
+		if strings.Contains(task.Url, "/record/") {
+			written[task.Url], result.Links, result.Scripts = result.Links, nil, 1
+		}
+		return result
+	}
+	b.renderer = func(job *wire.RenderJob) *wire.RenderReply {
+		return &wire.RenderReply{Page: job.Page, Links: written[job.Page.Url]}
+	}
+	if b.runToEnd(); len(b.archived()) != 1+records*(1+files) {
+		t.Fatalf("%d URLs are saved", len(b.archived()))
+	}
+	var breach error
+	if *late > 0 {
+		breach = fmt.Errorf("%d of %d files were asked for too late", *late, records*files)
+	}
+	knownbug.Shows(t, "2032", breach)
 }

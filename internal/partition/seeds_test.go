@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/store/seedlist"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -144,4 +146,43 @@ func TestListedSeedsWarnOfLeadingNowhereAndOfTheirDepth(t *testing.T) {
 			}
 		})
 	}
+}
+
+// No page links to the target of the last seed, so no page has to be read again.
+func TestARedirectedSeedOfALargeCrawlHasNoUnrelatedPageReadAgain(t *testing.T) {
+	const seeds = 300
+	readAgain := func(lastRedirects bool) (pages int) {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBench(t, func(s *crawl.Spec) {
+				s.Politeness.Robots, s.Politeness.DelayMS, s.Seeds = crawl.RobotsIgnore, 0, append(numbered("http://s%d.test/", seeds), "http://old.test/")
+			})
+			b.site = func(task *wire.Task) *wire.Result {
+				switch {
+				case task.Url != "http://old.test/":
+					elsewhere := strings.Replace(weburl.Origin(task.Url), ".test", "-partner.test", 1)
+					result := b.inScope(task, crawl.HopLink, elsewhere+"/")
+					result.Outside = []string{elsewhere}
+					return result
+				case b.p.counts.Saved < seeds:
+					return &wire.Result{Outcome: wire.Outcome_UNSENT}
+				case lastRedirects:
+					return b.inScope(task, crawl.HopRedirect, "http://new.test/")
+				}
+				return &wire.Result{}
+			}
+			if b.runToEnd(); lastRedirects && b.archived()["http://new.test/"] != 1 {
+				t.Fatalf("it ended at %v", b.head.Position)
+			}
+			pages = int(b.readAgain)
+		})
+		return pages
+	}
+	if pages := readAgain(false); pages > 0 {
+		t.Fatalf("without a redirect, %d pages are read again", pages)
+	}
+	var breach error
+	if pages := readAgain(true); pages >= seeds {
+		breach = fmt.Errorf("%d pages are read again", pages)
+	}
+	knownbug.Shows(t, "2049", breach)
 }

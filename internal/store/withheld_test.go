@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/base64"
+	"errors"
 	"net/http"
 	"testing"
+
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func TestOnlyARefusalOfAnObjectIsWithheldAndOnlyItsStateIsCold(t *testing.T) {
@@ -42,4 +45,19 @@ func TestUploadsHaveAChecksum(t *testing.T) {
 			t.Error(err)
 		}
 	}
+}
+
+func TestALargeUploadByPlainHTTPHasAChecksum(t *testing.T) {
+	breach := errors.New("the upload names no checksum, in a header or a trailer")
+	s, _ := scripted(t, func(r *http.Request) (*http.Response, error) {
+		if r.Header.Get(checksumHeader) != "" || r.Header.Get("x-amz-trailer") != "" {
+			breach = nil
+		}
+		return accept()
+	})
+	data := make([]byte, maxPrehashedBytes+1)
+	if err := s.Put(t.Context(), "a", bytes.NewReader(data), int64(len(data))); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Shows(t, "2047", breach)
 }

@@ -13,4 +13,4 @@ Still wrong: The operator's WASAPI search for a part of a file's name takes 20 s
 
 **Cost.** A run that is in a chain, or keeps only the originals of later revisits, still has its mark in the ledger.
 
-**Test.** Those in `marks_test.go` of `internal/faulttest`, and `TestTheMarksOfRunsThatFormat11HasPrunedRetire` in `lab/e2e`. No test times the search.
+**Test.** Those in `marks_test.go` of `internal/faulttest`, and `TestTheMarksOfRunsThatFormat11HasPrunedRetire` in `lab/e2e`. `TestTheReadsOfASearchForAPartOfAFilesNameDoNotGrowWithTheCrawls` in `internal/coordinator/upkeep` counts the search's reads, and is expected to fail.

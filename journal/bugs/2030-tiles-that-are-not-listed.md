@@ -9,4 +9,4 @@ Still wrong: A picture whose size a script computes, or whose viewer spells tile
 
 **Fix.** None was attempted.
 
-**Test.** There is none yet.
+**Test.** `TestAPictureWhoseSizeAScriptComputesHasItsTilesOrAWarning` in `internal/web/links` is expected to fail. No test shows the other spellings.

@@ -9,4 +9,4 @@ Still wrong: Signed links that only a browser finds do not hold pages back, so t
 
 **Fix.** None was attempted.
 
-**Test.** There is none yet.
+**Test.** `TestLinksThatExpireAreFetchedInTimeIfOnlyABrowserFindsThem` in `internal/partition` is expected to fail: 198 of its 240 files are asked for too late. No test shows the third party's frame.

@@ -9,4 +9,4 @@ Still wrong: Under `render: auto`, a page that loads more than its look-alikes c
 
 **Fix.** None was attempted.
 
-**Test.** There is none yet.
+**Test.** `TestALookAlikeThatLoadsMoreThanTheSamplesHasItsFilesOrAWarning` in `internal/partition` is expected to fail.

@@ -9,4 +9,4 @@ Still wrong: After `surplus_answer`, the doubted captures still replay. The warn
 
 **Fix.** None was attempted.
 
-**Test.** There is none yet.
+**Test.** `TestACaptureThatMayBeAnotherPagesDoesNotReplay` in `lab/e2e` is expected to fail. It needs real sockets, because no response on a simulated connection is ever in doubt. No test shows the lost warning.

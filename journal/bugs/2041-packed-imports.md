@@ -9,4 +9,4 @@ Still wrong: Files whose zstd or xz window has 8 to 128 MiB wait behind other te
 
 **Fix.** None was attempted.
 
-**Test.** There is none yet.
+**Test.** `TestAZIPInDeflate64IsRead` in `internal/worker/importer` is expected to fail. No test shows the wait or the bound.

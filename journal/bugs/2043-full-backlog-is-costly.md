@@ -9,4 +9,4 @@ Still wrong: Beside a backlog of 250,000 URLs, a run took 1.7 s instead of 0.3 s
 
 **Fix.** None was attempted.
 
-**Test.** There is none yet.
+**Test.** `TestARoundReadsLittleOfABacklogThatHasNothingForItsWatch` in `internal/archive/backlogs` is expected to fail. It counts the entries that a round decodes. No test shows the leader's memory.

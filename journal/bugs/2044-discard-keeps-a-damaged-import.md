@@ -9,4 +9,4 @@ Still wrong: `--discard` does not free a damaged import while another import in 
 
 **Fix.** None was attempted.
 
-**Test.** There is none yet.
+**Test.** `TestADamagedImportThatIsDiscardedGoesBesideAnImportThatNeverHadItsOriginals` in `internal/faulttest` is expected to fail. It loses the import's record, and then follows the advice to delete the other import.

@@ -5,8 +5,8 @@ Still wrong: After a large collection is deleted, its files leave the tenant's W
 
 **Found by** the work on [pruned runs](../169-marks-of-pruned-runs-retire.md).
 
-**Cause.** It was not traced.
+**Cause.** A pruned run leaves the list once its mark is back in the ledger. The call that deletes the collection returns up to 4,096 marks, for up to a second. The leader returns the others later.
 
 **Fix.** None was attempted.
 
-**Test.** There is none yet.
+**Test.** `TestWASAPIListsNoPrunedRunOnceItsCollectionIsDeleted` in `internal/faulttest` is expected to fail. A slow catalog stands in for a large collection.

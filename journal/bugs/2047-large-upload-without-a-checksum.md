@@ -9,4 +9,4 @@ Still wrong: An upload of over 16 MiB to a main store without TLS carries no che
 
 **Fix.** None was attempted.
 
-**Test.** There is none yet.
+**Test.** `TestALargeUploadByPlainHTTPHasAChecksum` in `internal/store` is expected to fail.

@@ -9,4 +9,4 @@ Still wrong: *Schedule* and *Crawl again* offer only some seeds of a crawl with 
 
 **Fix.** None was attempted.
 
-**Test.** There is none yet.
+**Test.** `TestASeedWithoutASchemeThatHTTPHasServedDoesNotCountAsFailed` in `internal/faulttest` is expected to fail. No test shows the dashboard's missing seeds.

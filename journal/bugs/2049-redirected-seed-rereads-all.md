@@ -9,4 +9,4 @@ Still wrong: A crawl of a long seed list can save nothing for a long time at its
 
 **Fix.** None was attempted.
 
-**Test.** There is none yet.
+**Test.** `TestARedirectedSeedOfALargeCrawlHasNoUnrelatedPageReadAgain` in `internal/partition` is expected to fail. It counts the pages that are read again.

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // The site sends what it owes only once it has the next request, or the end of them, so that no pause shows the surplus.
@@ -140,4 +142,19 @@ func TestAWatchAsksAgainForAPageThatMayHaveAnothersContent(t *testing.T) {
 		t.Errorf("the next run has saved %q", got)
 	}
 	u.submit(seed, hasty, watch).finishes("a.test", "/", 0)
+}
+
+func TestACaptureThatMayBeAnotherPagesDoesNotReplay(t *testing.T) {
+	long(t)
+	t.Parallel()
+	s := shell{t, program(t), newInternet(t), t.TempDir()}
+	u := s.up("--workers", "1")
+	u.call(201, "POST", "/v1/collections", `{"name": "news", "access": "public"}`)
+	crawlWithSurplusAnswer(s, func(seed string) job { return u.submit(seed, hasty, `"collection": "news"`) })
+	eventually(t, "the crawl's last page replays", func() bool { return u.cited("news", "/2999id_/http://a.test/slow").status == 200 })
+	var breach error
+	if news := u.cited("news", "/2999id_/http://a.test/news"); news.status == 200 && string(news.body) != "This is /news" {
+		breach = fmt.Errorf("/news replays as %q", news.body)
+	}
+	knownbug.Shows(t, "2040", breach)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func someEntries(t *rapid.T) (entries []*Entry) {
@@ -105,4 +106,24 @@ func TestAFullListDropsASitemapsLinksBeforeWhatHasFailed(t *testing.T) {
 	if !slices.Equal(kept, append(entries[:4], failed)) {
 		t.Errorf("it keeps %v", kept)
 	}
+}
+
+func TestARoundReadsLittleOfABacklogThatHasNothingForItsWatch(t *testing.T) {
+	scope, err := crawl.NewScope(crawl.ScopeRules{Kind: crawl.ScopeHost}, []string{"http://watched.test/"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var entries []*Entry
+	for i := range 10_000 {
+		entries = append(entries, &Entry{Url: fmt.Sprint("http://other.test/", i), Via: "http://other.test/", Path: "L", Seeds: 2})
+	}
+	round, read := Round{Watch: Watch{Seeds: 1, Scope: scope}, PerHost: 128}, 0
+	if pick := round.Pick(ListOf(entries), func(*Entry) bool { return true }, func() bool { read++; return true }); len(pick.Entries) > 0 || pick.Left > 0 {
+		t.Fatalf("it takes %d entries, and leaves %d", len(pick.Entries), pick.Left)
+	}
+	var breach error
+	if read > len(entries)/2 {
+		breach = fmt.Errorf("it has decoded %d of another crawl's %d entries", read, len(entries))
+	}
+	knownbug.Shows(t, "2043", breach)
 }

@@ -1,11 +1,14 @@
 package links
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func inlineTilesOf(script string) (files []string, _ Summary) {
@@ -33,4 +36,17 @@ func TestThePicturesOfAPageShareItsTiles(t *testing.T) {
 	if len(files) > maxPageTiles || len(files) < maxPageTiles/2 || !summary.TooManyTiles {
 		t.Errorf("it has %d tiles; too many: %t", len(files), summary.TooManyTiles)
 	}
+}
+
+func TestAPictureWhoseSizeAScriptComputesHasItsTilesOrAWarning(t *testing.T) {
+	const viewer = `OpenSeadragon({tileSources: {type: "zoomifytileservice", width: %s, height: 9, tilesUrl: "/z/"}})`
+	isTile := func(file string) bool { return strings.HasPrefix(file, "/z/TileGroup") }
+	if files, _ := inlineTilesOf(fmt.Sprintf(viewer, "300")); !slices.ContainsFunc(files, isTile) {
+		t.Fatalf("with a literal size it lists %v", files)
+	}
+	var breach error
+	if files, summary := inlineTilesOf(fmt.Sprintf(viewer, "2 * 150")); !slices.ContainsFunc(files, isTile) && !summary.TooManyTiles {
+		breach = errors.New("no tile is listed, and the summary does not say so")
+	}
+	knownbug.Shows(t, "2030", breach)
 }

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -17,6 +18,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -352,4 +354,27 @@ func TestAZIPInBzip2IsReadAndAnotherMethodIsExplained(t *testing.T) {
 	if entries, _, problems := readFile(t, file.Bytes(), cursor{}); len(entries) != 1 || len(problems) != 1 || !strings.Contains(problems[0], "unzip it") {
 		t.Errorf("%d captures, with %q", len(entries), problems)
 	}
+}
+
+// Blocks without compression are the same in Deflate and in Deflate64, so this ZIP is sound.
+func TestAZIPInDeflate64IsRead(t *testing.T) {
+	const deflate64 = 9
+	content := record("resource", "http://a.test/", "", "hello")
+	size := uint16(len(content))
+	packed := append(binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint16([]byte{1}, size), ^size), content...)
+	read := func(method uint16) error {
+		var file bytes.Buffer
+		w := zip.NewWriter(&file)
+		header := &zip.FileHeader{Name: "a.warc", Method: method, CRC32: crc32.ChecksumIEEE(content), CompressedSize64: uint64(len(packed)), UncompressedSize64: uint64(len(content))}
+		must(w.CreateRaw(header)).Write(packed)
+		w.Close()
+		if entries, _, problems := readFile(t, file.Bytes(), cursor{}); len(entries) != 1 || problems != nil {
+			return fmt.Errorf("%d captures, with %q", len(entries), problems)
+		}
+		return nil
+	}
+	if err := read(zip.Deflate); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Shows(t, "2041", read(deflate64))
 }

@@ -47,6 +47,11 @@ func (s *sifter) searchUnlisted(seed crawl.Entry, recent []collection.Capture) {
 	if len(unlisted) == 0 {
 		return
 	}
+	// The search cannot find all that the backlog had, such as the links that a seed's script wrote. A run without a mark is yet to be listed.
+	mark := s.backlogMark(recent)
+	if slices.ContainsFunc(unlisted, func(r unlistedRun) bool { return r.Head.BacklogMark != "" && r.Head.BacklogMark != mark }) {
+		s.result.Warnings = append(s.result.Warnings, string(crawl.WarnBacklogGaps))
+	}
 	q := &unlistedSearch{s, seed, s.listedDepths(), map[string]uint32{}, 0}
 	defer s.memory.Charge(memory.Records, int64(32*len(q.known))).Release()
 	var cut []string

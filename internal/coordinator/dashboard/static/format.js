@@ -118,6 +118,7 @@ const warnings = {
   host_limit_reached: "Links beyond a limit for each host",
   domain_limit_reached: "Links beyond a limit for each domain",
   backlog_full: "URLs for which the collection’s backlog had no room",
+  backlog_incomplete: "Seeds whose backlog may lack URLs",
   depth_limit_reached: "Links beyond the limit of depth",
   excluded_for_good: "URLs that a lifted exclusion has not brought back",
   crawl_limit_reached: "Links beyond the crawl's limit",

@@ -1,0 +1,82 @@
+package faulttest
+
+// These tests are of backlogs that may lack URLs.
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
+)
+
+func warnsOfBacklogGaps(c api.Crawl) bool {
+	return slices.ContainsFunc(c.Warnings, func(w api.Warning) bool { return w.Code == crawl.WarnBacklogGaps })
+}
+
+func TestARunWarnsOnceIfItsBacklogMayBeIncomplete(t *testing.T) {
+	t.Parallel()
+	for _, event := range []string{"nothing", "lost", "deleted", "moved out", "moved in"} {
+		t.Run(event, func(t *testing.T) {
+			inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+				n.call("POST /v1/collections", `{"name": "other"}`, nil)
+				o := n.openWithSection(40)
+				var older api.Crawl
+				n.call("POST /v1/crawls", fmt.Sprintf(`{"seeds": [%q], "collection": "other", "limits": {"max_pages": 8}}`, o.url("/")), &older)
+				n.ended(older)
+				n.crawl(o, cutShort)
+				second := n.crawl(o, cutShort)
+				time.Sleep(10 * time.Minute)
+				switch event {
+				case "lost":
+					n.lose("collections/", ".backlog")
+					n.restart("w0")
+				case "deleted":
+					n.delete(second)
+				case "moved out":
+					n.move(second, "other")
+				case "moved in":
+					n.move(older, "news")
+				}
+				time.Sleep(time.Minute)
+				if c := n.crawl(o, cutShort); warnsOfBacklogGaps(c) != (event != "nothing") {
+					n.Errorf("the next run warns %+v", c.Warnings)
+				}
+				n.crawl(o, `"politeness": {"delay_ms": 0}`) // This is the advice.
+				n.wantAskedForStories(o, 1, 40)
+				n.crawl(o, onlyNew) // A run that began before the leader noticed a loss counts as unlisted too.
+				if c := n.crawl(o, onlyNew); warnsOfBacklogGaps(c) {
+					n.Errorf("a later run still warns %+v", c.Warnings)
+				}
+			})
+		})
+	}
+}
+
+func TestLinksThatASeedsScriptWroteOutlastTheLossOfTheBacklog(t *testing.T) {
+	t.Parallel()
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		n.startRenderer()
+		const watch = onlyNew + `, "render": "all"`
+		o := n.open(outlet{listed: 20, articles: 20, scripted: true})
+		if n.crawl(o, watch+`, "limits": {"max_pages": 14}`); n.timesAsked(o, "/story/20") > 0 {
+			n.Fatal("the run has left nothing")
+		}
+		time.Sleep(10 * time.Minute)
+		n.lose("collections/", ".backlog")
+		n.restart("w0")
+		n.edit(func() { o.listed, o.articles = 2, 22 })
+		if c := n.crawl(o, watch); !warnsOfBacklogGaps(c) {
+			n.Errorf("the run warns %+v", c.Warnings)
+		}
+		var breach error
+		if n.timesAsked(o, "/story/20") == 0 {
+			breach = fmt.Errorf("the run has not asked for %s", o.url("/story/20"))
+		}
+		knownbug.Shows(t, "2042", breach)
+	})
+}
