@@ -45,3 +45,14 @@ The four cuts of memory were not timed apart. The pulse gains nothing on a satur
 
 ## Not tried
 Placing heavy and light tenants on different workers would leave no CPU idle, but cannot help on one worker. A smaller `frontier.host` and a cheaper `reviewWindow` would give the heavy tenant more for its half.
+
+## An independent check
+All runs were on a crowded machine. No test had been replaced.
+- Pages that cost over 30 ms each led to bugs [2070](bugs/2070-costly-pages-brake-a-tenants-other-crawls.md) and [2071](bugs/2071-commits-wait-behind-braked-requests.md), both mended.
+  The brake still does little against such pages: the polite crawl made 7.9 requests a second against 7.6 without it, and the costly crawls lost about half of theirs.
+- With 33 crawls of 45,000 hosts on one worker, polite crawls kept 97.8% and 98.6% after these fixes, and 97.8% and 98.0% before.
+- An idle worker used 0.44% and 0.46% of a core, and one of 76ead242 used 0.38% and 0.43%. No pulse runs there.
+- In `bench` at half scale the brake held nobody, and the worst share was 93.4% (one run).
+- The length of `hostile` is not the brake's doing. Its last crawl is `broken`, which waits for its own retries. That ended after 187 s without the brake, and after 224 s with it, although the brake held nobody after second 32.
+- **Not traced:** in one of three runs of `hostile` before these fixes, a neighbour got 41.7% of its share. It fell to a tenth of its speed in seconds 32 to 42, when the brake held nobody. Its worker had been saturated by hostile crawls.
+  The other two runs gave 92.2% and 95.2%, three with the fixes gave 93.3% to 94.8%, and one without the brake gave 94.7%.

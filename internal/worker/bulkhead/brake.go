@@ -27,8 +27,10 @@ const (
 
 	// A tenant may be tenantCredit ahead of its limit, and a crawl crawlCredit ahead of its part, which is enough to start.
 	tenantCredit, crawlCredit = time.Millisecond, 10 * time.Millisecond
-	// Debts beyond maxDebt are forgiven, which bounds each wait.
+	// Debts beyond maxDebt are forgiven, which bounds the wait of the first in line.
 	maxDebt = 30 * time.Millisecond
+	// briefWait bounds the whole of [Meter.WaitBriefly], however long the line is.
+	briefWait = 500 * time.Millisecond
 )
 
 // A Brake holds back the tenants that take most of a worker's CPU, while another tenant's crawl loses by that.
@@ -203,7 +205,8 @@ func (m *Meter) Charge(took time.Duration) {
 }
 
 // owe adds to the debts of a held tenant and of its crawl. It returns how long the crawl's next work must wait, and whether that must stand in line.
-// A crawl that uses under half of an equal part of its tenant's limit need not, so a tenant's giants delay none of its small or new crawls.
+// A crawl that uses under half of an equal part of what its tenant uses need not, so a tenant's giants delay none of its small or new crawls.
+// The limit alone is no measure of that part: it sinks far below the use while pages cost more than maxDebt.
 func (m *Meter) owe(charge time.Duration) (delay time.Duration, inLine bool) {
 	if !m.tenant.held.Load() {
 		return 0, false
@@ -216,7 +219,7 @@ func (m *Meter) owe(charge time.Duration) (delay time.Duration, inLine bool) {
 	}
 	now := time.Now()
 	delay = time.Duration(float64(t.debt.add(now, b.limit, charge)-tenantCredit) / b.limit)
-	return delay, m.debt.add(now, b.limit/2/float64(len(t.meters)), charge) > crawlCredit
+	return delay, m.debt.add(now, max(b.limit, t.use)/2/float64(len(t.meters)), charge) > crawlCredit
 }
 
 // Held reports whether the crawl's work has to wait.
@@ -240,4 +243,13 @@ func (m *Meter) Wait(ctx context.Context) {
 		wait.Sleep(ctx, delay)
 	}
 	m.brake.poller.Yield()
+}
+
+// WaitBriefly is Wait for work that saves pages or carries out orders. The line may hold a request for each slot, and take many seconds.
+func (m *Meter) WaitBriefly(ctx context.Context) {
+	if m.Held() {
+		ctx, cancel := context.WithTimeout(ctx, briefWait)
+		defer cancel()
+		m.Wait(ctx)
+	}
 }

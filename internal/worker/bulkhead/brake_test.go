@@ -206,3 +206,46 @@ func TestWaitAtTheBrakeEndsWithItsContextAndClosedMetersLeaveNothing(t *testing.
 		}
 	})
 }
+
+// costlyPages starts a crawl of 32 connections, whose pages each take far longer to read than the brake can remember.
+func (w *simulatedWorker) costlyPages(tenant string) *Meter {
+	m := w.Open(tenant)
+	for range 32 {
+		w.repeat(func() { m.Wait(w.ctx); time.Sleep(20 * time.Millisecond) })
+	}
+	w.repeat(func() { w.compute(5 * time.Millisecond); m.Charge(5 * time.Millisecond) })
+	w.repeat(func() { w.compute(5 * time.Millisecond); m.Charge(5 * time.Millisecond) })
+	w.polite(w.Open("light"), 20*time.Millisecond, 100*time.Millisecond)
+	return m
+}
+
+func TestModestCrawlDoesNotPayForItsTenantsCostlyPages(t *testing.T) {
+	withWorker(t, true, func(t *testing.T, w *simulatedWorker) {
+		costly, modest := w.costlyPages("heavy"), w.Open("heavy")
+		time.Sleep(20 * time.Second)
+		if !costly.Held() {
+			t.Fatal("the costly crawl is not held")
+		}
+		for range 1000 {
+			time.Sleep(10 * time.Millisecond)
+			if modest.Charge(500 * time.Microsecond); modest.Held() {
+				t.Fatal("a crawl that takes 5% of the CPU stands in line with one that takes the rest")
+			}
+		}
+	})
+}
+
+func TestCommitsAndOrdersDoNotWaitForALongLine(t *testing.T) {
+	withWorker(t, true, func(t *testing.T, w *simulatedWorker) {
+		m := w.costlyPages("heavy")
+		time.Sleep(20 * time.Second)
+		timed := func(pass func(context.Context)) time.Duration {
+			began := time.Now()
+			pass(w.ctx)
+			return time.Since(began)
+		}
+		if request, commit := timed(m.Wait), timed(m.WaitBriefly); request < 5*time.Second || commit != briefWait {
+			t.Errorf("a request waited for %v, and a commit for %v", request, commit)
+		}
+	})
+}

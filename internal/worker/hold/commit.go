@@ -23,7 +23,7 @@ func (h *holder) keepCommitting(p *partition.Partition) {
 	defer crash.Recover(h.Crashed)
 	defer h.cfg.Repacker.Forget(p)
 	for start := (time.Time{}); h.awaitFlush() && wait.Sleep(h.ctx, minCommitGap-time.Since(start)); {
-		h.pipeline.Meter().Wait(h.ctx)
+		h.pipeline.Meter().WaitBriefly(h.ctx)
 		start = time.Now()
 		if err := h.enterEpoch(p); err != nil {
 			h.stop(err)
