@@ -9,4 +9,4 @@ Still wrong: If https fails once for a seed without a scheme, and http leads bac
 
 **Fix.** None was attempted.
 
-**Test.** There is none yet.
+**Test.** `TestABareNameIsAskedForAgainIfHTTPLeadsBackThroughAnotherAddress` in `internal/partition` is expected to fail.

@@ -5,8 +5,8 @@ Still wrong: A seed that is added once a crawl has reached `max_seconds` is warn
 
 **Found by** the work on [limits](../166-limits-stop-only-links.md), and confirmed by an independent check.
 
-**Cause.** It was not traced.
+**Cause.** Added seeds lie in a list, which a crawl at its limit no longer reads. `stoppedLinks` counts unread seeds for the warning, but `discovered` does not, since they may be known URLs.
 
 **Fix.** None was attempted.
 
-**Test.** There is none yet.
+**Test.** `TestASeedThatIsAddedAtMaxSecondsIsPending` in `internal/partition` is expected to fail.

@@ -9,4 +9,4 @@ Still wrong: Links that were already queued when an exclusion was added do not r
 
 **Fix.** None was attempted.
 
-**Test.** There is none yet.
+**Test.** `TestAQueuedLinkReturnsWhenItsExclusionIsLifted` in `internal/partition` is expected to fail.

@@ -9,4 +9,4 @@ Still wrong: A page can be saved as its refusal, without a warning, if the site 
 
 **Fix.** None was attempted.
 
-**Test.** There is none yet.
+**Test.** `TestAPageThatNeedsItsSeedsCookieIsSavedOrWarnedOf` in `internal/coordinator/server` is expected to fail. In its second case, a `HEAD` gets an id that admits nobody. If a `HEAD` gets no id at all, the page is saved with its seed's id, and the crawl warns.
