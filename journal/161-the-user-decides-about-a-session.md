@@ -21,7 +21,7 @@ The third default is not the safe side, since hiding every value [breaks sites](
 - `/cy/` and `/news/uk` are not taken for switches. Two letters are as often a section, such as `/my` or `/hr`.
 - A name that the session does not have is refused, since a slip would leave a secret in the clear.
 - A named secret with other letters than ASCII's gets no stand-in, since stand-ins replace words that need no escapes. Pages do not get that value at all.
-- `session_in_clear` is worked out when the session is given, because a stored session is encrypted. So it does not follow seeds that are added later.
+- `session_in_clear` is worked out when the session is given, because a stored session is encrypted. It is worked out again when seeds are added ([2038](bugs/2038-session-in-clear-and-added-seeds.md)).
 - An import is withheld as a whole, by a flag in its head. A flag for each capture would show the public pages of a mixed file at once, but a page's own request need not show that its crawl was signed in.
 - A withheld import's download finds originals in its own files, and in no other withheld crawl. Otherwise anyone who may import could get a withheld page by making up a revisit.
 
@@ -34,6 +34,6 @@ The third default is not the safe side, since hiding every value [breaks sites](
 | the expected failures of 407 and 419 | Nothing. Both are limits |
 
 ## An independent check
-It signed crawls in by a cookie, a header, a password and localStorage, searched their outputs for the secrets, and imported their WARC and WACZ files into public collections, also those of format 11. It found bugs [1870](bugs/1870-credential-in-rendered-link.md) and [1871](bugs/1871-import-with-token-in-url.md). No crawl signed out. A frame or a redirect to `?lang=de` is still asked for signed in, since sites use both for the language that the user already has.
+It signed crawls in by a cookie, a header, a password and localStorage, searched their outputs for the secrets, and imported their WARC and WACZ files into public collections, also those of format 11. It found bugs [1870](bugs/1870-credential-in-rendered-link.md) and [1871](bugs/1871-import-with-token-in-url.md). No crawl signed out. A frame or a redirect to `?lang=de` was still asked for signed in ([2037](bugs/2037-signed-in-language-switches.md)).
 
 The replaced tests asserted a sibling's renewal, switches that are asked for last, and the guesses of 404 and 454. The rule replaces all three, and the new tests are as strict.

@@ -1,6 +1,11 @@
 package crawl
 
-import "github.com/harborlight/fairshare/internal/crawl/urlwords"
+import (
+	"strings"
+
+	"github.com/harborlight/fairshare/internal/crawl/urlwords"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+)
 
 // SignsOut reports whether a link is left out because its label says that it signs out, whatever its URL is.
 func (s *Scope) SignsOut(url []byte, label func() []byte) bool {
@@ -60,8 +65,31 @@ func (s *Scope) DetailsOfTranslation() (details Details) {
 
 // isSwitch reports whether a link is left out as a switch, or as the answer to a notice. A pattern in scope.include lets it in.
 func (s *Scope) isSwitch(from Entry, link Link) bool {
-	if !s.oneVisitor || link.Hop != HopLink || string(link.URL) == from.URL {
+	if link.Hop == HopRedirect {
+		return s.redirectsToSwitch(from, link.URL)
+	} else if !s.oneVisitor || link.Hop != HopLink || string(link.URL) == from.URL {
 		return false
 	}
 	return (link.Details.Get(Translation) != "" || s.oneUser && (urlwords.IsSwitch(string(link.URL), from.URL) || urlwords.GivesConsent(string(link.URL)))) && !s.matcher.Match(s.include, link.URL)
+}
+
+// IsOwnSwitch reports whether a frame or a redirect is left out because it leads to a switch at its own host.
+// Another host's player or map is often told the page's language, and that changes no account.
+func (s *Scope) IsOwnSwitch(from Entry, url []byte) bool {
+	return s.oneUser && weburl.Host(string(url)) == weburl.Host(from.URL) && !IsNamedLikeAFile(url) &&
+		urlwords.IsSwitch(string(url), from.URL) && !s.matcher.Match(s.include, url)
+}
+
+// redirectsToSwitch is false where a site seems to name the language that its user already has: in a seed's redirect,
+// in a redirect from /a to /a?lang=en, and in a parameter that the linking page has too.
+func (s *Scope) redirectsToSwitch(from Entry, url []byte) bool {
+	if from.IsSeed() || !s.IsOwnSwitch(from, url) {
+		return false
+	}
+	return pathWithoutSlash(string(url)) != pathWithoutSlash(from.URL) && urlwords.IsSwitch(string(url), from.Via)
+}
+
+func pathWithoutSlash(url string) string {
+	path, _, _ := strings.Cut(weburl.RequestURI(url), "?")
+	return strings.TrimSuffix(path, "/")
 }

@@ -22,3 +22,27 @@ func TestACrawlThatIsItsUsersBrowserLeavesSwitchesOutUnlessTheyAreIncluded(t *te
 		}
 	}
 }
+
+func TestASignedInCrawlLeavesOutARedirectThatChoosesANewLanguage(t *testing.T) {
+	user := todaysScope(t, "http://a.test/", nil).ForOneUser()
+	link := Entry{URL: "http://a.test/go", Path: "L", Via: "http://a.test/?lang=en"}
+	embed := Entry{URL: link.URL, Path: "E", Via: link.Via}
+	for _, c := range []struct {
+		from Entry
+		to   string
+		want Skip
+	}{
+		{link, "http://a.test/?lang=cy", SkipSwitch},
+		{link, "http://a.test/setlang.php?id=2", SkipSwitch},
+		{embed, "http://a.test/?lang=cy", SkipSwitch},
+		{link, "http://a.test/news?lang=en", ""},
+		{link, "http://a.test/go/?lang=cy", ""},
+		{link, "http://a.test/report.pdf?lang=cy", ""},
+		{embed, "http://maps.test/?lang=cy", ""},
+		{Entry{URL: "http://a.test/"}, "http://a.test/home?lang=cy", ""},
+	} {
+		if _, skip := user.Admit(c.from, Link{URL: []byte(c.to), Hop: HopRedirect}); skip != c.want {
+			t.Errorf("from %+v to %s: %q, want %q", c.from, c.to, skip, c.want)
+		}
+	}
+}

@@ -43,9 +43,9 @@ func (l *Ledger) FirstSeedList(ctx context.Context, call *Call, tenant, id, key 
 }
 
 // AddSeeds adds a list to a crawl that has not ended, and some origins to those that get its session.
-func (l *Ledger) AddSeeds(ctx context.Context, call *Call, id, key, list string, signedIn []string) (Crawl, error) {
+func (l *Ledger) AddSeeds(ctx context.Context, call *Call, id, key, list string, reach rules.SessionReach) (Crawl, error) {
 	key = cmp.Or(key, newID()) // so that the decision can tell if it has landed
-	return l.updateCrawl(ctx, call, id, func(s *rules.State, t *rules.Tx) error { return s.SeedLists.AddSeeds(t, id, key, list, signedIn) })
+	return l.updateCrawl(ctx, call, id, func(s *rules.State, t *rules.Tx) error { return s.SeedLists.AddSeeds(t, id, key, list, reach) })
 }
 
 // DropSeedLists closes the lists that have expired, and forgets those that nothing needs. It reports whether there were any of the latter.

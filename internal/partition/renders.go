@@ -95,6 +95,9 @@ func (p *renderedCrawl) AddFinds(page *wire.RenderPage, reply *wire.RenderReply)
 	if reply.Missing == 0 { // Each round reports them all.
 		p.noteLeftOut(reply.LeftOut, from.URL)
 		p.warnOfSchemes(from, leftout.Tally(reply.LeftOut).Sum(string(crawl.SkipScheme)))
+		if n := reply.Skips[string(crawl.SkipSwitch)]; n > 0 {
+			p.warn(crawl.WarnActionSkipped, n, from.URL)
+		}
 	}
 	for _, again := range reply.Again {
 		var link crawl.LinksBuilder

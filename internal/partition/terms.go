@@ -69,7 +69,7 @@ func newTerms(version int64, lease string, spec crawl.Spec, given int, listed bo
 		signedIn = crawl.NewTrust(spec.Scope, own)
 	}
 	session := signin.New(&spec, signedIn)
-	if session.SignsIn() {
+	if spec.HasSecrets() {
 		scope = scope.ForOneUser()
 	} else if spec.SharesCookies() {
 		scope = scope.ForOneVisitor()

@@ -122,6 +122,7 @@ func (j *round) render(ctx context.Context, terms *partition.Terms) error {
 		Crawl: j.archive.job.Crawl, URL: rendering.Address(j.Page), Captured: document.captured, UserAgent: spec.UserAgent, ObeyNofollow: j.scope.ObeysNofollow(), Earlier: j.Page.Earlier,
 		Clicks: spec.Clicks, Blank: j.Page.Blank, Takes: j.inScope, From: rendering.TurnedAway(j.Page), IsSeed: j.from.IsSeed(), BehindNotice: name != j.from.URL, Passive: spec.IsPassive(),
 		Posts: spec.Posts, AtSeeds: terms.Trust.HasSeedAt, Session: terms.Session, Texts: j.texts(ctx, terms.Session, scripts),
+		IsSwitch:  func(url string) bool { return j.scope.IsOwnSwitch(j.from, []byte(url)) },
 		SignedOut: func(name string) bool { return terms.Session.SignsIn() && j.archive.isSignedOut(ctx, name) },
 	})
 	if errors.Is(err, browser.ErrPage) { // It may do better once it has what it missed.

@@ -9,4 +9,4 @@ Still wrong: Under `posts: all` with `clicks: all`, a rating form with numbered 
 
 **Fix.** The advice now says so, and names the step that helps. No fix of the rating form was attempted.
 
-**Test.** `TestASignedInCrawlAgreesToNothingButTakesItsUsersConsent` follows that step. The rating form has no test yet.
+**Test.** `TestASignedInCrawlAgreesToNothingButTakesItsUsersConsent` follows that step. `TestARatingFormIsNotSentAsAPager` in `internal/renderer` is expected to fail.

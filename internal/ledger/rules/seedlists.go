@@ -237,9 +237,15 @@ func (s *SeedLists) attach(t *Tx, record *wire.CrawlRecord, id string, first int
 	return list, nil
 }
 
+// A SessionReach says where a crawl's session goes because seeds are added.
+type SessionReach struct {
+	Origins []string // of the added seeds
+	InClear []string // the names of the values that scripts can read, once the session goes there too
+}
+
 // AddSeeds adds a list to a crawl that has not ended. That raises the crawl's version, so a
 // holder that has just found nothing left to do cannot finish it.
-func (s *SeedLists) AddSeeds(t *Tx, id, key, list string, signedIn []string) error {
+func (s *SeedLists) AddSeeds(t *Tx, id, key, list string, reach SessionReach) error {
 	c, err := s.crawls.unended(t, id)
 	if c == nil {
 		return err
@@ -257,12 +263,13 @@ func (s *SeedLists) AddSeeds(t *Tx, id, key, list string, signedIn []string) err
 	if _, err := s.attach(t, record, list, seedCount(c.record, c.seeds)); err != nil {
 		return err
 	}
-	if len(signedIn) > 0 {
+	if len(reach.Origins) > 0 {
 		var spec crawl.Spec
 		if err := json.Unmarshal(record.Spec, &spec); err != nil {
 			return err
 		}
-		spec.SessionAlsoAt = slices.Compact(slices.Sorted(slices.Values(append(spec.SessionAlsoAt, signedIn...))))
+		spec.SessionAlsoAt = slices.Compact(slices.Sorted(slices.Values(append(spec.SessionAlsoAt, reach.Origins...))))
+		spec.InClear = crawl.MergeInClear(spec.InClear, reach.InClear) // Another call may have added seeds meanwhile.
 		if len(spec.SessionAlsoAt) > crawl.MaxInlineSeeds {
 			return &BoundError{"seeds", fmt.Sprintf("a session may go to %d added hosts", crawl.MaxInlineSeeds)}
 		}

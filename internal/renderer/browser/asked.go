@@ -107,6 +107,9 @@ func (p Page) isAction(url string) bool {
 	return urlwords.ActionRule{SignedIn: signedIn}.Matches([]byte(url)) || signedIn && endsSession.MatchString(program)
 }
 
+// framesSwitch reports whether a frame's URL is to be reported as a link. The scope leaves that link out, and the crawl warns of it.
+func (p Page) framesSwitch(url string) bool { return p.IsSwitch != nil && p.IsSwitch(url) }
+
 func (p Page) call(q request, url string) post.Call {
 	document, _ := crawl.SplitRoute(p.URL)
 	return post.Call{URL: url, Page: document, Header: q.header()}

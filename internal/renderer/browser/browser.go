@@ -102,8 +102,10 @@ type Page struct {
 	Posts     string                 // as in crawl.Spec. If it is empty, requests have none of their scripts' headers either
 	AtSeeds   func(url string) bool  // whether a URL is at the host of a seed
 	SignedOut func(name string) bool // whether the Archive's response was asked for without the session's cookies. It may be nil
-	Texts     [][]byte               // for Session.ForPages
-	Session   *signin.Session        // nil in a crawl without secrets
+	// IsSwitch, unless it is nil, reports whether a frame is left out because it would switch the language of the crawl's user.
+	IsSwitch func(url string) bool
+	Texts    [][]byte        // for Session.ForPages
+	Session  *signin.Session // nil in a crawl without secrets
 }
 
 // An Archive holds one crawl's responses.

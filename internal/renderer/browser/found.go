@@ -54,6 +54,9 @@ func (r *requests) search(ctx context.Context, documents []*document, selectors 
 			if room -= len(url); room < 0 {
 				return
 			}
+			if finder.IsFrame() && r.page.framesSwitch(string(url)) {
+				hop = crawl.HopLink
+			}
 			if !doc.foreign {
 				sketcher.Link(url, hop)
 				if hop == crawl.HopLink && len(r.linked) < MaxLinks && finder.CallsItFile(url) {

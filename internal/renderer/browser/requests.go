@@ -250,6 +250,10 @@ func (r *requests) decide(ctx context.Context, q request, mainFrame bool) func()
 		}
 		r.navigated, r.ran = true, 0
 	}
+	if !mainFrame && q.ResourceType == "Document" && q.RedirectedRequestID == "" && r.page.framesSwitch(url) {
+		r.link(url, crawl.HopLink)
+		return empty(http.StatusNoContent)
+	}
 	prompted := r.isPrompted(q, url)
 	res := r.resourceFor(ctx, q, url, details, prompted)
 	if res == nil {

@@ -30,6 +30,8 @@ func (s *searcher) find(doc links.Document, scope *crawl.Scope) links.Summary {
 			s.sketchLink(url, hop)
 		}
 		switch {
+		case s.finder.IsFrame() && scope.IsOwnSwitch(s.from, url):
+			s.found.Skip(crawl.SkipSwitch, 1)
 		case hop != crawl.HopLink && s.finder.IsTile():
 			s.addWith(url, hop, crawl.DetailsOfTile)
 		case hop != crawl.HopLink:

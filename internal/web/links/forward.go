@@ -82,3 +82,6 @@ func (f *Finder) reportForwardingFrames() {
 		}
 	}
 }
+
+// IsFrame reports whether a frame shows the embed that Find is yielding.
+func (f *Finder) IsFrame() bool { return f.framed }

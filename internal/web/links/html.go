@@ -28,6 +28,7 @@ const (
 	linkURL
 	translationURL
 	embedURL
+	frameURL       // an embedURL that a frame shows
 	likelyEmbedURL // by a convention that not every site keeps to
 	previewURL     // likewise, and the page does not show it: see isPreview
 	mediaURL       // a linkURL that a sitemap or a feed gives as a picture, a sound or a film

@@ -102,6 +102,7 @@ type Finder struct {
 	anchor      span // the href of the link that is being yielded
 	preview     bool // see IsPreview
 	media       bool // see IsMedia
+	framed      bool // see IsFrame
 	tile        bool // see IsTile
 	menu        menu
 	nofollow    bool
@@ -287,8 +288,10 @@ func (f *Finder) follow(r ref) {
 		f.findInEnclosed(f.attribute(r.span), func(hop crawl.Hop) crawl.Hop { return hop })
 	case appletTag:
 		f.findInApplet(r.span)
-	case embedURL:
+	case embedURL, frameURL:
+		f.framed = r.syntax == frameURL
 		f.reportEmbed(f.attribute(f.reference(r.span)))
+		f.framed = false
 	case likelyEmbedURL, previewURL:
 		if value := f.attribute(f.reference(r.span)); looksLikeURL(value) {
 			f.preview = r.syntax == previewURL

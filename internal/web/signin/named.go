@@ -141,17 +141,14 @@ func CheckNames(session *crawl.Session) error {
 	return nil
 }
 
-// maxClearBytes bounds the names that InClear returns, since they lie in the ledger.
-const maxClearBytes = 8 << 10
-
-// InClear returns the names of the cookies and items whose values the scripts of a crawl's seeds may read, whole or in part.
+// InClear returns the names of the cookies and items whose values the scripts of a crawl's seeds, added ones too, may read, whole or in part.
 // It does not count the claims of a JSON Web Token. If the names are too many, the last entry says how many more there are.
 func InClear(spec *crawl.Spec) []string {
 	if !spec.HasSession() {
 		return nil
 	}
 	var seeds, names []string
-	for _, seed := range spec.GivenSeeds() {
+	for _, seed := range slices.Concat(spec.GivenSeeds(), spec.SessionAlsoAt) {
 		if url, err := crawl.ParseSeed(seed); err == nil {
 			seeds = append(seeds, url)
 		}
@@ -170,14 +167,7 @@ func InClear(spec *crawl.Spec) []string {
 			names = append(names, name)
 		}
 	}
-	names = slices.Compact(slices.Sorted(slices.Values(names)))
-	room := maxClearBytes
-	for i, name := range names {
-		if room -= len(name) + len(`"",`); room < 0 {
-			return append(names[:i], fmt.Sprintf("and %d more", len(names)-i))
-		}
-	}
-	return names
+	return crawl.MergeInClear(names, nil)
 }
 
 func hasWebToken(text string) bool { return strings.Contains(text, ".eyJ") }

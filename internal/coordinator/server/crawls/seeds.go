@@ -29,6 +29,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/seedlist"
+	"github.com/harborlight/fairshare/internal/web/signin"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -300,7 +301,19 @@ func (s *Service) AddSeeds(ctx context.Context, caller httpapi.Caller, id string
 		return api.Crawl{}, fmt.Errorf("%w: the crawl is %s", ledger.ErrConflict, c.Record.State)
 	}
 	origins, sessionNotes := signedInOrigins(c, caller, &short, named)
-	c, err = s.cfg.Ledger.AddSeeds(ctx, caller.Call, id, caller.Key, list, origins)
+	reach := rules.SessionReach{Origins: origins}
+	if len(origins) > 0 {
+		err = s.cfg.Limiters.RunCheck(ctx, caller, func() error {
+			spec := s.cfg.Ledger.Cipher().DecryptSpec(c.Spec)
+			spec.SessionAlsoAt = slices.Concat(spec.SessionAlsoAt, origins)
+			reach.InClear = signin.InClear(&spec)
+			return nil
+		})
+		if err != nil {
+			return api.Crawl{}, err
+		}
+	}
+	c, err = s.cfg.Ledger.AddSeeds(ctx, caller.Call, id, caller.Key, list, reach)
 	if errors.Is(err, ledger.ErrNoCrawl) { // It has ended during the upload, and has left the ledger.
 		if _, ended := s.unended(ctx, caller, id); ended != nil {
 			err = ended
