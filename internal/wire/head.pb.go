@@ -2498,27 +2498,28 @@ func (x *SpilledPages) GetCount() int32 {
 
 // RenderPage is a saved page that awaits a render. It begins with the fields of crawl.Entry.
 type RenderPage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Url           string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"` // it may end in a route, such as #/a
-	Path          string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	Depth         uint32                 `protobuf:"varint,3,opt,name=depth,proto3" json:"depth,omitempty"`
-	Seed          uint32                 `protobuf:"varint,4,opt,name=seed,proto3" json:"seed,omitempty"`
-	Scripts       uint64                 `protobuf:"fixed64,5,opt,name=scripts,proto3" json:"scripts,omitempty"`       // as in Result. If zero it is no page, but a script or data that a retry has saved
-	Blank         bool                   `protobuf:"varint,6,opt,name=blank,proto3" json:"blank,omitempty"`            // scripts build all that it shows
-	Rounds        int32                  `protobuf:"varint,7,opt,name=rounds,proto3" json:"rounds,omitempty"`          // so far
-	Found         bool                   `protobuf:"varint,8,opt,name=found,proto3" json:"found,omitempty"`            // they have led to a new URL
-	Missed        []string               `protobuf:"bytes,9,rep,name=missed,proto3" json:"missed,omitempty"`           // some of the URLs that the next round needs
-	Uncaptured    bool                   `protobuf:"varint,10,opt,name=uncaptured,proto3" json:"uncaptured,omitempty"` // it makes requests that no crawl can
-	Earlier       []string               `protobuf:"bytes,11,rep,name=earlier,proto3" json:"earlier,omitempty"`        // browser.Result.Earlier
-	Names         []byte                 `protobuf:"bytes,12,opt,name=names,proto3" json:"names,omitempty"`            // as in Result, or those of them that matter
-	Via           string                 `protobuf:"bytes,100,opt,name=via,proto3" json:"via,omitempty"`
-	Trail         []byte                 `protobuf:"bytes,101,opt,name=trail,proto3" json:"trail,omitempty"`                                 // the detail crawl.Trail that it came with
-	OwnTrail      []byte                 `protobuf:"bytes,102,opt,name=own_trail,json=ownTrail,proto3" json:"own_trail,omitempty"`           // that of its links, once a round has shown something new
-	OwnIds        []byte                 `protobuf:"bytes,110,opt,name=own_ids,json=ownIds,proto3" json:"own_ids,omitempty"`                 // the detail crawl.OwnIDs for what its scripts ask for
-	Shown         int64                  `protobuf:"varint,13,opt,name=shown,proto3" json:"shown,omitempty"`                                 // the most that a round has shown: see renderer/lists.go
-	FreeRounds    int32                  `protobuf:"varint,14,opt,name=free_rounds,json=freeRounds,proto3" json:"free_rounds,omitempty"`     // those of the rounds that do not count towards their bound
-	AsksConsent   bool                   `protobuf:"varint,195,opt,name=asks_consent,json=asksConsent,proto3" json:"asks_consent,omitempty"` // as in Result
-	CpuMs         int64                  `protobuf:"varint,15,opt,name=cpu_ms,json=cpuMs,proto3" json:"cpu_ms,omitempty"`                    // that its rounds have been charged
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Url     string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"` // it may end in a route, such as #/a
+	Path    string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Depth   uint32                 `protobuf:"varint,3,opt,name=depth,proto3" json:"depth,omitempty"`
+	Seed    uint32                 `protobuf:"varint,4,opt,name=seed,proto3" json:"seed,omitempty"`
+	Scripts uint64                 `protobuf:"fixed64,5,opt,name=scripts,proto3" json:"scripts,omitempty"` // as in Result. If zero it is no page, but a script or data that a retry has saved
+	Rounds  int32                  `protobuf:"varint,7,opt,name=rounds,proto3" json:"rounds,omitempty"`    // so far
+	// The flags stand together, so that a page takes less memory.
+	Blank         bool     `protobuf:"varint,6,opt,name=blank,proto3" json:"blank,omitempty"`                                  // scripts build all that it shows
+	Found         bool     `protobuf:"varint,8,opt,name=found,proto3" json:"found,omitempty"`                                  // its rounds have led to a new URL
+	Uncaptured    bool     `protobuf:"varint,10,opt,name=uncaptured,proto3" json:"uncaptured,omitempty"`                       // it makes requests that no crawl can
+	AsksConsent   bool     `protobuf:"varint,195,opt,name=asks_consent,json=asksConsent,proto3" json:"asks_consent,omitempty"` // as in Result
+	Missed        []string `protobuf:"bytes,9,rep,name=missed,proto3" json:"missed,omitempty"`                                 // some of the URLs that the next round needs
+	Earlier       []string `protobuf:"bytes,11,rep,name=earlier,proto3" json:"earlier,omitempty"`                              // browser.Result.Earlier
+	Names         []byte   `protobuf:"bytes,12,opt,name=names,proto3" json:"names,omitempty"`                                  // as in Result, or those of them that matter
+	Via           string   `protobuf:"bytes,100,opt,name=via,proto3" json:"via,omitempty"`
+	Trail         []byte   `protobuf:"bytes,101,opt,name=trail,proto3" json:"trail,omitempty"`                             // the detail crawl.Trail that it came with
+	OwnTrail      []byte   `protobuf:"bytes,102,opt,name=own_trail,json=ownTrail,proto3" json:"own_trail,omitempty"`       // that of its links, once a round has shown something new
+	OwnIds        []byte   `protobuf:"bytes,110,opt,name=own_ids,json=ownIds,proto3" json:"own_ids,omitempty"`             // the detail crawl.OwnIDs for what its scripts ask for
+	Shown         int64    `protobuf:"varint,13,opt,name=shown,proto3" json:"shown,omitempty"`                             // the most that a round has shown: see renderer/lists.go
+	FreeRounds    int32    `protobuf:"varint,14,opt,name=free_rounds,json=freeRounds,proto3" json:"free_rounds,omitempty"` // those of the rounds that do not count towards their bound
+	CpuMs         int64    `protobuf:"varint,15,opt,name=cpu_ms,json=cpuMs,proto3" json:"cpu_ms,omitempty"`                // that its rounds have been charged
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2588,18 +2589,18 @@ func (x *RenderPage) GetScripts() uint64 {
 	return 0
 }
 
-func (x *RenderPage) GetBlank() bool {
-	if x != nil {
-		return x.Blank
-	}
-	return false
-}
-
 func (x *RenderPage) GetRounds() int32 {
 	if x != nil {
 		return x.Rounds
 	}
 	return 0
+}
+
+func (x *RenderPage) GetBlank() bool {
+	if x != nil {
+		return x.Blank
+	}
+	return false
 }
 
 func (x *RenderPage) GetFound() bool {
@@ -2609,18 +2610,25 @@ func (x *RenderPage) GetFound() bool {
 	return false
 }
 
-func (x *RenderPage) GetMissed() []string {
-	if x != nil {
-		return x.Missed
-	}
-	return nil
-}
-
 func (x *RenderPage) GetUncaptured() bool {
 	if x != nil {
 		return x.Uncaptured
 	}
 	return false
+}
+
+func (x *RenderPage) GetAsksConsent() bool {
+	if x != nil {
+		return x.AsksConsent
+	}
+	return false
+}
+
+func (x *RenderPage) GetMissed() []string {
+	if x != nil {
+		return x.Missed
+	}
+	return nil
 }
 
 func (x *RenderPage) GetEarlier() []string {
@@ -2677,13 +2685,6 @@ func (x *RenderPage) GetFreeRounds() int32 {
 		return x.FreeRounds
 	}
 	return 0
-}
-
-func (x *RenderPage) GetAsksConsent() bool {
-	if x != nil {
-		return x.AsksConsent
-	}
-	return false
 }
 
 func (x *RenderPage) GetCpuMs() int64 {
@@ -4475,15 +4476,16 @@ const file_head_proto_rawDesc = "" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x14\n" +
 	"\x05depth\x18\x03 \x01(\rR\x05depth\x12\x12\n" +
 	"\x04seed\x18\x04 \x01(\rR\x04seed\x12\x18\n" +
-	"\ascripts\x18\x05 \x01(\x06R\ascripts\x12\x14\n" +
-	"\x05blank\x18\x06 \x01(\bR\x05blank\x12\x16\n" +
+	"\ascripts\x18\x05 \x01(\x06R\ascripts\x12\x16\n" +
 	"\x06rounds\x18\a \x01(\x05R\x06rounds\x12\x14\n" +
-	"\x05found\x18\b \x01(\bR\x05found\x12\x16\n" +
-	"\x06missed\x18\t \x03(\tR\x06missed\x12\x1e\n" +
+	"\x05blank\x18\x06 \x01(\bR\x05blank\x12\x14\n" +
+	"\x05found\x18\b \x01(\bR\x05found\x12\x1e\n" +
 	"\n" +
 	"uncaptured\x18\n" +
 	" \x01(\bR\n" +
-	"uncaptured\x12\x18\n" +
+	"uncaptured\x12\"\n" +
+	"\fasks_consent\x18\xc3\x01 \x01(\bR\vasksConsent\x12\x16\n" +
+	"\x06missed\x18\t \x03(\tR\x06missed\x12\x18\n" +
 	"\aearlier\x18\v \x03(\tR\aearlier\x12\x14\n" +
 	"\x05names\x18\f \x01(\fR\x05names\x12\x10\n" +
 	"\x03via\x18d \x01(\tR\x03via\x12\x14\n" +
@@ -4492,8 +4494,7 @@ const file_head_proto_rawDesc = "" +
 	"\aown_ids\x18n \x01(\fR\x06ownIds\x12\x14\n" +
 	"\x05shown\x18\r \x01(\x03R\x05shown\x12\x1f\n" +
 	"\vfree_rounds\x18\x0e \x01(\x05R\n" +
-	"freeRounds\x12\"\n" +
-	"\fasks_consent\x18\xc3\x01 \x01(\bR\vasksConsent\x12\x15\n" +
+	"freeRounds\x12\x15\n" +
 	"\x06cpu_ms\x18\x0f \x01(\x03R\x05cpuMs\"l\n" +
 	"\tRedirects\x12\x18\n" +
 	"\aawaited\x18\x01 \x03(\x06R\aawaited\x12\x16\n" +

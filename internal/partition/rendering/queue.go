@@ -121,9 +121,9 @@ func (q *Queue) charge() {
 	q.overBudget = q.account.OverBudget()
 }
 
-// size is the memory that the queue takes. A class takes about twice its overhead, and a page three times.
+// size is the memory that the queue takes. A page or a class takes about twice its overhead.
 func (q *Queue) size() int64 {
-	return int64(q.bytes + q.missed + q.exampleBytes + pageOverhead*(2*len(q.pages)+len(q.spill.parts)+len(q.tried)/4+2*len(q.byKey)+len(q.routes)/4+q.names/8))
+	return int64(q.bytes + q.missed + q.exampleBytes + pageOverhead*(len(q.pages)+len(q.spill.parts)+len(q.tried)/4+2*len(q.byKey)+len(q.routes)/4+q.names/8))
 }
 
 // renderers returns those that are live, and whether the crawl should count on having one.
