@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -159,12 +160,16 @@ func TestEveryCommonPackingIsReadWholeAndFromAnyCursor(t *testing.T) {
 func TestAFileThatIsCutShortLosesNoPageInSilence(t *testing.T) {
 	files, urls := otherPackings(t, 1)
 	random := rand.New(rand.NewPCG(4, 4))
-	for name, file := range files {
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		file := files[name]
 		if strings.Contains(name, "ARC") && !strings.Contains(name, "whole") || strings.Contains(name, "wide") {
 			continue // A cut between two records leaves a sound file, and wide windows are costly.
 		}
 		for range 10 {
 			size := 1 + random.IntN(len(file)-1)
+			if strings.HasPrefix(string(file[size:]), zstdMagic) {
+				size++ // So does a cut between two frames.
+			}
 			entries, _, problems := readFile(t, file[:size], cursor{})
 			if got := urlsOf(entries); !slices.Equal(got, urls[:len(got)]) || len(got) > 0 && len(got) < len(urls) && problems == nil {
 				t.Errorf("%s, cut to %d of %d bytes: %v, with %q", name, size, len(file), got, problems)
