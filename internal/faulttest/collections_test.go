@@ -36,7 +36,6 @@ func (n *newsroom) wantMembers(name string, in map[string]string, url string) {
 func TestCollectionsStayRightThroughCrashesRestoresAndLostTables(t *testing.T) {
 	t.Parallel()
 	long.Only(t)
-	t.Parallel()
 	policy := upkeep.DefaultPolicy()
 	policy.KeepEnded, policy.CacheBytes = 10*second, 8<<10
 	inNewsroom(t, policy, func(n *newsroom) {

@@ -52,7 +52,6 @@ func mishaps() map[string]mishap {
 func TestRetryAfterHoldsWhateverBefallsTheWorkerThatSawIt(t *testing.T) {
 	t.Parallel()
 	long.AndWithRace(t)
-	t.Parallel()
 	for name, m := range mishaps() {
 		t.Run(name, func(t *testing.T) {
 			m.play(t, seeds(t)/4, name)

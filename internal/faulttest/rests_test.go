@@ -77,7 +77,6 @@ func TestTimidCrawlsStartInTimeBesideWorkersThatJoinedWhileTheStoreIsAway(t *tes
 func TestIgnoringRobotsLiftsACrawlDelayThroughFaults(t *testing.T) {
 	t.Parallel()
 	long.AndWithRace(t)
-	t.Parallel()
 	const delay = time.Minute
 	fivePages := func(r *run) {
 		timidCrawl(0, 0)(r)

@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // The site sends what it owes only once it has the next request, or the end of them, so that no pause shows the surplus.
@@ -156,5 +154,5 @@ func TestACaptureThatMayBeAnotherPagesDoesNotReplay(t *testing.T) {
 	if news := u.cited("news", "/2999id_/http://a.test/news"); news.status == 200 && string(news.body) != "This is /news" {
 		breach = fmt.Errorf("/news replays as %q", news.body)
 	}
-	knownbug.Shows(t, "2040", breach)
+	showsKnownBug(t, "2040", breach)
 }
