@@ -29,7 +29,7 @@ Two sets of scripts drive real processes through the cases of bugs that were men
 - In one, a cluster had not come up in time on busy cores.
 
 ## What the whole suite found
-Each author had run the tests near a change. Two runs of all tests, on crowded cores, still found these:
+Each author had run the tests near a change. Three runs of all tests still found these:
 
 | failure | cause |
 |---|---|
@@ -38,3 +38,7 @@ Each author had run the tests near a change. Two runs of all tests, on crowded c
 | the program did not compile for macOS | A file for other systems had stayed behind when its package moved |
 | a cut file of zstd frames gave no warning | The test drew its cuts in the order of a map, and one fell between two frames. Trying every cut showed that only those are silent, and such a file is sound |
 | the README's tests took six minutes on twelve cores | Most fault tests ran one after another. They now run side by side |
+
+## A test that was replaced
+`TestContractOfRaces` deletes crawls among faults, with the operator's token. It wanted none of their files in WASAPI from the moment of the deletion. The operator's list now has [every file that is still kept](170-unknown-means-keep.md), and a deleted crawl is kept until the leader has found that nothing needs it. So the old assertion failed in one run of three.
+The test now demands that such files never return to the list, and that the list is empty once the store has lost them.

@@ -219,17 +219,23 @@ func deletedStayAway(r racer) {
 	deleted.Store(true)
 	readers.Wait()
 	id := crawl[len("/v1/crawls/"):]
+	// The operator's list has a deleted crawl's files until the leader has found that no other crawl needs them. They never return.
+	files := func() int { return r.must(200, "GET", "/wasapi/v1/webdata?crawl="+id, "").number("files.#") }
+	mostFiles := files()
 	for range 5 {
 		for _, output := range []string{"", "/wacz", "/report", "/partitions"} {
 			r.must(404, "GET", crawl+output, "")
 		}
 		r.must(404, "POST", crawl+"/resume", "")
-		r.must(200, "GET", "/wasapi/v1/webdata?crawl="+id, "").has(r.T, "files.#", 0)
+		now := files()
+		same(r.T, crawl+" has more files in WASAPI again", now > mostFiles, false)
+		mostFiles = now
 		same(r.T, crawl+" is listed", bytes.Contains(r.must(200, "GET", "/v1/crawls?state=finished", "").body, []byte(id)), false)
 		dawdle(time.Second)
 	}
 	r.Cleanup(func() {
 		eventually(r.T, crawl+" has no files", func() bool { return len(objects(r.dir, "store/warc/"+id)) == 0 })
+		same(r.T, crawl+"'s files in WASAPI", files(), 0)
 		r.must(404, "GET", crawl, "")
 	})
 }
