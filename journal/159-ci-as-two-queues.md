@@ -29,6 +29,8 @@ Each test has its own network namespace, so no two meet at a port, and none can 
 
 CI now also runs the README's own command, which it did not before. That runs on the quiet cores while the tools are fetched.
 
+A whole run in a fresh clone then took 12 minutes on 32 idle cores, with Debian's packages and Go's cache already there. The tests on a real clock end last: they begin after three minutes, and take nine.
+
 **Seeds.** `rapid` drew a new seed in each run, so every run of CI was also a search, and a change could fail by an old bug. CI now pins the seed, and `scripts/soak.sh` searches.
 
 **The price.** CI needs root for the namespaces. The race detector no longer sees two tests of one package at once, which matters little without mutable globals.
