@@ -57,6 +57,8 @@ require (
 
 require github.com/mikelolasagasti/xz v1.0.1
 
+require github.com/ulikunitz/xz v0.5.17
+
 require (
 	github.com/hhrutter/tiff v1.0.7 // indirect
 	github.com/pbnjay/memory v0.0.0-20210728143218-7b4eea64cf58 // indirect

@@ -17,9 +17,9 @@ import (
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
+	"github.com/ulikunitz/xz/lzma"
 
 	"github.com/harborlight/fairshare/internal/archive/index"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -351,7 +351,7 @@ func TestAZIPInBzip2IsReadAndAnotherMethodIsExplained(t *testing.T) {
 	content := record("resource", "http://a.test/", "", "hello")
 	var file bytes.Buffer
 	w, packed := zip.NewWriter(&file), by(t, "bzip2", content)
-	for _, method := range []uint16{bzip2Method, 14} {
+	for _, method := range []uint16{bzip2Method, 98} {
 		header := &zip.FileHeader{Name: fmt.Sprint(method, ".warc"), Method: method, CompressedSize64: uint64(len(packed)), UncompressedSize64: uint64(len(content))}
 		must(w.CreateRaw(header)).Write(packed)
 	}
@@ -361,25 +361,58 @@ func TestAZIPInBzip2IsReadAndAnotherMethodIsExplained(t *testing.T) {
 	}
 }
 
-// Blocks without compression are the same in Deflate and in Deflate64, so this ZIP is sound.
-func TestAZIPInDeflate64IsRead(t *testing.T) {
-	const deflate64 = 9
-	content := record("resource", "http://a.test/", "", "hello")
-	size := uint16(len(content))
-	packed := append(binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint16([]byte{1}, size), ^size), content...)
-	read := func(method uint16) error {
-		var file bytes.Buffer
-		w := zip.NewWriter(&file)
-		header := &zip.FileHeader{Name: "a.warc", Method: method, CRC32: crc32.ChecksumIEEE(content), CompressedSize64: uint64(len(packed)), UncompressedSize64: uint64(len(content))}
-		must(w.CreateRaw(header)).Write(packed)
-		w.Close()
-		if entries, _, problems := readFile(t, file.Bytes(), cursor{}); len(entries) != 1 || problems != nil {
-			return fmt.Errorf("%d captures, with %q", len(entries), problems)
+func rawZip(name string, method uint16, content, packed []byte) []byte {
+	var file bytes.Buffer
+	w := zip.NewWriter(&file)
+	header := &zip.FileHeader{Name: name, Method: method, CRC32: crc32.ChecksumIEEE(content), CompressedSize64: uint64(len(packed)), UncompressedSize64: uint64(len(content))}
+	must(w.CreateRaw(header)).Write(packed)
+	w.Close()
+	return file.Bytes()
+}
+
+func TestAZIPInAnyCommonMethodIsRead(t *testing.T) {
+	inLZMA := func(marksEnd bool) func([]byte) []byte {
+		return func(content []byte) []byte {
+			var packed bytes.Buffer
+			w := must(lzma.WriterConfig{DictCap: 16 << 20, Size: int64(len(content)), EOSMarker: marksEnd}.NewWriter(&packed))
+			w.Write(content)
+			w.Close()
+			return slices.Concat([]byte{9, 20, 5, 0}, packed.Bytes()[:5], packed.Bytes()[lzma.HeaderLen:])
 		}
-		return nil
 	}
-	if err := read(zip.Deflate); err != nil {
-		t.Fatal(err)
+	inOneBlock := func(content []byte) []byte { // A block without compression is the same in Deflate and in Deflate64.
+		size := uint16(len(content))
+		return append(binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint16([]byte{1}, size), ^size), content...)
 	}
-	knownbug.Shows(t, "2041", read(deflate64))
+	small, large := record("resource", "http://a.test/", "", "hello"), record("resource", "http://a.test/", "", strings.Repeat("a", usualWindowBytes+1))
+	files := [][]byte{rawZip("a.warc", lzmaMethod, large, inLZMA(true)(large))}
+	for _, c := range []struct {
+		method uint16
+		pack   func([]byte) []byte
+	}{
+		{deflate64Method, inOneBlock}, {lzmaMethod, inLZMA(true)}, {lzmaMethod, inLZMA(false)},
+		{zstdMethod, func(content []byte) []byte { return must(zstd.NewWriter(nil)).EncodeAll(content, nil) }},
+		{xzMethod, func(content []byte) []byte { return by(t, "xz", content) }},
+	} {
+		file := rawZip("a.warc", c.method, small, c.pack(small))
+		files = append(files, file, gzipped(tarOf(member{"a.zip", file})), rawZip("a.wacz", c.method, file, c.pack(file)))
+	}
+	for i, file := range files {
+		if entries, _, problems := readFile(t, file, cursor{}); len(entries) != 1 || problems != nil {
+			t.Errorf("file %d has %d captures, with %q", i, len(entries), problems)
+		}
+	}
+}
+
+func TestACompressedTarOfManyWACZsOfWACZsIsRead(t *testing.T) {
+	var members []member
+	for i := range 300 {
+		noise := make([]byte, 10_000)
+		rand.NewChaCha8([32]byte{byte(i), byte(i >> 8)}).Read(noise)
+		inner := zipOf(zip.Store, member{"archive/a.warc", record("resource", fmt.Sprint("http://a.test/", i), "", string(noise))})
+		members = append(members, member{fmt.Sprint(i, ".wacz"), zipOf(zip.Store, member{"a.wacz", inner})})
+	}
+	if entries, _, problems := readFile(t, gzipped(tarOf(members...)), cursor{}); len(entries) != len(members) || problems != nil {
+		t.Errorf("%d captures, with %.200q", len(entries), problems)
+	}
 }

@@ -7,14 +7,20 @@ import (
 	"io"
 )
 
-// An unpacker reads a stream at any offset. It begins again to go back.
+// An unpacker reads a stream at any offset. It begins again to go back, but keeps the pass that it has left.
+// A ZIP within a ZIP is listed by one pass and read by the other, so a series of those does not begin again for each.
 type unpacker struct {
-	open    func() (io.Reader, error)
-	content *counter
+	open           func() (io.Reader, error)
+	content, other *counter
 }
 
 func (u *unpacker) ReadAt(p []byte, offset int64) (int, error) {
-	if u.content == nil || offset < u.content.n {
+	reaches := func(pass *counter) bool { return pass != nil && pass.n <= offset }
+	if !reaches(u.content) || reaches(u.other) && u.other.n > u.content.n {
+		u.content, u.other = u.other, u.content
+	}
+	if !reaches(u.content) {
+		u.content = nil // Its window is free before the next is made.
 		content, err := u.open()
 		if err != nil {
 			return 0, err

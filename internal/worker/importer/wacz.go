@@ -5,7 +5,6 @@ package importer
 import (
 	"archive/zip"
 	"cmp"
-	"compress/bzip2"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -17,20 +16,15 @@ import (
 // The directory of each ZIP is read into memory, and the parts of all of them stay there.
 const maxDirectoryBytes, maxPartsBytes = 2 << 20, 16 << 20
 
-// bzip2Method is the number of that compression in a ZIP.
-const bzip2Method = 12
-
-var (
-	errCrowded = errors.New("it holds too many files")
-	errMethod  = errors.New("imports read only ZIPs that use Deflate, bzip2 or no compression; this one may be sound, so unzip it and import its files")
-)
+var errCrowded = errors.New("it holds too many files")
 
 // A part is a WARC in a ZIP, or a member that should have held some and cannot be read.
 type part struct {
 	*zip.File
-	name string
-	in   *io.SectionReader // its ZIP as that lies in the file, or nil if that is compressed
-	err  error
+	archive *zip.Reader
+	name    string
+	in      *io.SectionReader // its ZIP as that lies in the file, or nil if that is compressed
+	err     error
 
 	isOptional bool // see stream
 	isLate     bool // it comes after all others. Before format 12 it was no part, and stored cursors count parts
@@ -67,6 +61,9 @@ func (r *reader) listParts(content io.ReaderAt, size int64, in *io.SectionReader
 }
 
 func (r *reader) partsWithin(wacz part) []part {
+	if wacz.hasWindow() || wacz.Method == deflate64Method { // It is read as a stream, so that the list holds no window.
+		return []part{wacz}
+	}
 	var parts, deeper []part
 	stored, err := wacz.stored()
 	if err = cmp.Or(r.spend(0), err); err == nil && stored != nil {
@@ -101,12 +98,11 @@ func membersOf(content io.ReaderAt, size int64, prefix string, in *io.SectionRea
 	if archive == nil {
 		return nil, nil, err
 	}
-	archive.RegisterDecompressor(bzip2Method, func(packed io.Reader) io.ReadCloser { return io.NopCloser(bzip2.NewReader(packed)) })
 	bounded.left = maxLayers*size + maxDirectoryBytes // Its files may overlap, and each ZIP within it takes another pass.
 	isWACZ := slices.ContainsFunc(archive.File, func(f *zip.File) bool { return f.Name == "datapackage.json" })
 	for _, f := range archive.File {
 		name := strings.TrimSuffix(strings.TrimSuffix(strings.ToLower(f.Name), ".open"), ".gz")
-		switch p := (part{File: f, name: prefix + f.Name, in: in}); {
+		switch p := (part{File: f, archive: archive, name: prefix + f.Name, in: in}); {
 		case isLitter(f.Name), f.UncompressedSize64 == 0:
 		case path.Ext(name) == ".wacz", path.Ext(name) == ".zip":
 			zips = append(zips, p)
@@ -163,13 +159,12 @@ func (p part) streamIn(container stream, spend func(bytes int) error) stream {
 		if p.err != nil {
 			return nil, p.err
 		}
-		content, err := p.Open() // It has nothing to close.
-		if err == zip.ErrAlgorithm {
-			err = errMethod
-		}
+		content, err := p.unpack(container.windowBytes)
 		return &counter{Reader: content, count: spend}, err
 	})
-	s.isOptional = p.isOptional
+	if s.isOptional = p.isOptional; p.hasWindow() { // Only one layer gets a wide window.
+		s.windowBytes = usualWindowBytes
+	}
 	return s
 }
 
