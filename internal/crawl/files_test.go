@@ -7,6 +7,7 @@ import (
 
 const (
 	filesElsewhere = `http://b.test/a.PDF http://b.test/a.jpg?w=200 http://b.test/a.docx;jsessionid=1 http://b.test/a.pdf/raw http://b.test/get.php?f=a.xlsx
+		http://b.test/DocumentCenter/View/7 http://b.test/View.ashx?ID=7 http://b.test/mgConvert2PDF.aspx?ID=7 http://b.test/cgi/viewcontent.cgi?article=7
 		http://b.test/download.php?id=7 http://b.test/api/files/7 http://b.test/uc?export=download&id=7 http://b.test/photo-7?fm=jpg http://b.test/7?X-Amz-Signature=ab
 		http://council.s3.eu-west-1.amazonaws.com/7f3a http://d1.cloudfront.net/7f3a http://cdn2.b.test/7f3a`
 	pagesElsewhere = `http://b.test/ http://cdn.b.test/ http://b.test/about http://b.test/download http://b.test/files/index.html http://b.test/a.php?id=7

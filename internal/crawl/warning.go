@@ -200,7 +200,8 @@ func (c WarningCode) Advice() string {
 			"If the fresh links are refused too, no setting helps. The site then does not admit the crawler to these files, or the site's pages name links that have expired already."
 	case WarnTiles:
 		return "Some pictures lack their largest sizes. These files or pages describe pictures with more tiles than a crawl takes, or are IIIF manifests that are broken or have over 10,000 pictures. " +
-			"The pictures of one manifest share 200,000 tiles. To get up to 10,000 tiles for a picture, give the picture's own descriptor, such as its info.json, as a seed. No setting gets more tiles."
+			"The pictures of one manifest share 200,000 tiles. To get up to 10,000 tiles for a picture, give the picture's own descriptor, such as its info.json, as a seed. No setting gets more tiles. " +
+			"If the example is a tile, or a page whose script computes a picture's size, the crawl could not work out the picture's other tiles. Only giving their URLs as seeds gets those."
 	case WarnTilesLimit:
 		return "These tiles of large pictures are missing, because the crawl had reached a limit. If the crawl has a limit on bytes or seconds, crawl again with a higher limit. " +
 			"A crawl also takes at most 1,000,000 tiles, or 100 times max_linked_files if that number is larger. A crawl or schedule from before format 12 takes no tiles until you set scope.linked_files."

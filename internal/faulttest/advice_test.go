@@ -176,6 +176,14 @@ func adviceCases() []adviceCase {
 			code: crawl.WarnActionSkipped, says: "scope.include", site: behindNext("/logout"), goal: "http://a.test/logout",
 			settings: withPassword, again: withPassword + `, "scope": {"include": ["/logout"]}`,
 		},
+		{
+			code: crawl.WarnTiles, name: "another spelling", says: "URLs as seeds", goal: "http://a.test/i/512,0,512,512/512,512/0/default.jpg", seeds: []string{"http://a.test/i/512,0,512,512/512,512/0/default.jpg"},
+			site: rawSite{"a.test/": rawPage(`<img src="/i/1024,0,1024,1024/512,512/0/default.jpg">`)},
+		},
+		{
+			code: crawl.WarnTiles, name: "computed", says: "URLs as seeds", goal: "http://a.test/z/TileGroup0/1-1-0.jpg", seeds: []string{"http://a.test/z/TileGroup0/1-1-0.jpg"},
+			settings: `"render": "off"`, site: rawSite{"a.test/": rawPage(`<script>show({type: "zoomifytileservice", width: w, height: h, tilesUrl: "/z/"})</script>`)},
+		},
 		{code: crawl.WarnDepthLimit, says: "higher limit", site: twoSteps, settings: `"scope": {"max_depth": 1}`, again: `"scope": {"max_depth": 2}`},
 		{code: crawl.WarnHostLimit, says: "higher limit", site: twoSteps, settings: `"limits": {"max_pages_per_host": 2}`, again: `"limits": {"max_pages_per_host": 3}`},
 		{code: crawl.WarnDomainLimit, says: "higher limit", site: twoSteps, settings: `"limits": {"max_pages_per_domain": 2}`, again: `"limits": {"max_pages_per_domain": 3}`},

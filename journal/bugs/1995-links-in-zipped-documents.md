@@ -1,12 +1,13 @@
 # 1995. Links in EPUB and Office files are not followed
 
-Status: open
-Still wrong: A page that only such a file links to is not found, and nothing warns.
+Status: mended
+
+**Showed as** this. A page that only such a file links to is not found, and nothing warns.
 
 **Found by** an independent check.
 
 **Cause.** These formats are ZIP files, which `web/links` does not open.
 
-**Fix.** None was attempted. A small ZIP file can unpack to any size, so the search must be bounded and must get a workspace, as that of a PDF does.
+**Fix.** [Such files are searched as they pass by](../201-links-in-office-files.md), within a bound on what they unpack to.
 
-**Test.** `TestTheLinksOfAnEPUBAreFound` in `internal/web/links` is expected to fail.
+**Test.** `TestTheLinksOfBooksAndOfficeFilesAreFound` and the others in `office_test.go` of `internal/web/links`.

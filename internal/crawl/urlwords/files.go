@@ -19,7 +19,8 @@ const (
 		" mp4 m4v mov avi wmv mpg mpeg webm ogv mkv flv f4v 3gp swf rm m3u m3u8 mpd pls ram vtt srt "
 	pageEndings = " html htm shtml xhtml "
 	// fileWords are folders and programs that hand files out.
-	fileWords = " download downloads dl downloadfile filedownload getfile file files attachment attachments bitstream bitstreams blobs uploads pdf "
+	fileWords = " download downloads dl downloadfile filedownload getfile file files attachment attachments bitstream bitstreams blobs uploads pdf" +
+		" document documents documentcenter getdocument showdocument showpublisheddocument viewdocument viewcontent viewfile openfile getattachment getmedia filestream datastream datafile fulltext export "
 	// fileHosts begin the names of hosts that have only files, and bucketDomains end them.
 	fileHosts     = " cdn assets static media files file uploads download downloads dl img images storage bucket s3 attachments "
 	bucketDomains = "amazonaws.com cloudfront.net storage.googleapis.com firebasestorage.googleapis.com googleusercontent.com blob.core.windows.net r2.dev r2.cloudflarestorage.com " +
@@ -72,7 +73,7 @@ func LooksLikeFile(url []byte) bool {
 		return true
 	case isAmong(endingOf(name), pageEndings), bytes.Contains(name, []byte("sitemap")):
 		return false
-	case len(name) > 0 && isFileHost(host), queryNamesFile(query), endsInID(path):
+	case len(name) > 0 && isFileHost(host), queryNamesFile(query), endsInID(path), len(query) > 0 && isFileProgram(name):
 		return true
 	}
 	if len(query) == 0 && bytes.Count(bytes.TrimSuffix(path, []byte("/")), []byte("/")) < 2 { // A site's /download is a page about its downloads.
@@ -84,6 +85,12 @@ func LooksLikeFile(url []byte) bool {
 		}
 	}
 	return false
+}
+
+// isFileProgram knows ASP.NET's handlers, which draw no pages, and names such as mgConvert2PDF.aspx or download_file.php.
+func isFileProgram(name []byte) bool {
+	name = bytes.ToLower(name)
+	return bytes.HasSuffix(name, []byte(".ashx")) || bytes.Contains(name, []byte("download")) || bytes.Contains(name, []byte("pdf"))
 }
 
 // endsInID reports whether the last part of a path is a UUID or a digest. Stores name files so, where pages have names for people to read.

@@ -134,7 +134,7 @@ func Page(w io.Writer, x *fetch.Exchange, p Provenance, scope *crawl.Scope) (Fou
 func Search(x *fetch.Exchange, p Provenance, scope *crawl.Scope, proceed func() bool) (Found, error) {
 	from := p.Entry
 	doc := links.Document{
-		URL: x.URL, ContentType: contentType(x), ObeyNofollow: scope.ObeysNofollow(), Proceed: proceed, Inherited: p.Charset,
+		URL: x.URL, ContentType: contentType(x), ObeyNofollow: scope.ObeysNofollow(), Proceed: proceed, Inherited: p.Charset, Embedder: from.Via,
 		Refresh: x.Header("Refresh"), Link: slices.Collect(x.Headers("Link")), RobotsTag: slices.Collect(x.Headers("X-Robots-Tag")),
 		IsSeed: from.IsSeed(), Stream: x.ReadContent, Fetched: x.Began, Unrendered: p.Unrendered, ListsInlineTiles: true,
 	}
@@ -143,7 +143,7 @@ func Search(x *fetch.Exchange, p Provenance, scope *crawl.Scope, proceed func() 
 		checks = scope.At(from)
 	}
 	target := p.Target(x)
-	if target == "" && links.Searchable(x.URL, doc.ContentType) && !links.IsPDF(x.URL, doc.ContentType) {
+	if target == "" && links.Searchable(x.URL, doc.ContentType) && !links.IsStreamed(x.URL, doc.ContentType) {
 		var err error
 		if doc.Body, err = x.Content(links.MaxBytes + 1); err != nil {
 			return Found{}, err
@@ -152,7 +152,7 @@ func Search(x *fetch.Exchange, p Provenance, scope *crawl.Scope, proceed func() 
 	s := searchers.Get().(*searcher)
 	s.begin(from, checks, len(doc.Body), proceed)
 	s.redact = p.Redact
-	if links.IsManifest(doc.Body) || links.IsFilm(x.URL, doc.ContentType) || links.IsPDF(x.URL, doc.ContentType) {
+	if links.IsManifest(doc.Body) || links.IsFilm(x.URL, doc.ContentType) || links.IsStreamed(x.URL, doc.ContentType) {
 		s.maxBytes = maxLinksBytes
 	}
 	var summary links.Summary
@@ -202,7 +202,7 @@ func Search(x *fetch.Exchange, p Provenance, scope *crawl.Scope, proceed func() 
 	if summary.CutShort || target == "" && links.Searchable(x.URL, doc.ContentType) && x.CodingFailed() {
 		found.Warnings = append(found.Warnings, crawl.WarnSearchCutShort)
 	}
-	if summary.TooManyTiles {
+	if summary.TilesLeftOut || x.Status/100 == 2 && isUnlistedTile(from) {
 		found.Warnings = append(found.Warnings, crawl.WarnTiles)
 	}
 	if summary.Protected {
@@ -218,7 +218,9 @@ func Search(x *fetch.Exchange, p Provenance, scope *crawl.Scope, proceed func() 
 func Searchable(x *fetch.Exchange) bool { return links.Searchable(x.URL, contentType(x)) }
 
 // Streams reports whether Search reads x's body piece by piece, as it arrived.
-func Streams(x *fetch.Exchange) bool { return links.IsPDF(x.URL, contentType(x)) && !x.IsEncoded() }
+func Streams(x *fetch.Exchange) bool {
+	return links.IsStreamed(x.URL, contentType(x)) && !x.IsEncoded()
+}
 
 func contentType(x *fetch.Exchange) string {
 	return links.Sniff(strings.Join(slices.Collect(x.Headers("Content-Type")), ","), x.Start)
@@ -282,7 +284,7 @@ func (p Provenance) Target(x *fetch.Exchange) string {
 // Heavy reports whether Page may take long or need much memory. To be sure, it
 // may decompress half a megabyte, which Page then need not do again.
 func Heavy(x *fetch.Exchange) bool {
-	if kind := contentType(x); x.Size() > fetch.MemoryBytes || links.IsPDF(x.URL, kind) || links.IsFilm(x.URL, kind) {
+	if kind := contentType(x); x.Size() > fetch.MemoryBytes || links.IsStreamed(x.URL, kind) || links.IsFilm(x.URL, kind) {
 		return true
 	}
 	if !Searchable(x) {

@@ -14,7 +14,7 @@ import (
 
 // leafHasParts reports whether a linked file is worth searching.
 func leafHasParts(doc links.Document) bool {
-	return links.IsManifest(doc.Body) || !saysHTML(doc) && !links.IsPDF(doc.URL, doc.ContentType)
+	return links.IsManifest(doc.Body) || !saysHTML(doc) && !links.IsStreamed(doc.URL, doc.ContentType)
 }
 
 // warningsOfLeaf tells of a URL that was taken for a file, and serves a page. That is often a preview, behind which the file lies.

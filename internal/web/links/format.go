@@ -27,14 +27,18 @@ const (
 	formatTiles
 	formatPlaylist // of whole sounds or films, unless it turns out to be one of HLS
 	formatPDF
-	formatXSLT // known only by its root element
+	formatOffice // or a book
+	formatXSLT   // known only by its root element
 )
 
 // Searchable reports whether the body of a response can have links.
 func Searchable(url, contentType string) bool { return formatOf(url, contentType) != formatOther }
 
-// IsPDF reports whether the response is searched by Document.Stream alone.
-func IsPDF(url, contentType string) bool { return formatOf(url, contentType) == formatPDF }
+// IsStreamed reports whether the response is searched by Document.Stream alone, as PDFs, books and the files of office programs are.
+func IsStreamed(url, contentType string) bool {
+	format := formatOf(url, contentType)
+	return format == formatPDF || format == formatOffice
+}
 
 // IsFilm reports whether the response is a film's manifest, which can name far more URLs than its size suggests.
 func IsFilm(url, contentType string) bool { return formatOf(url, contentType) == formatFilm }
@@ -57,7 +61,7 @@ const tilesType = "application/x-fairshare-tiles"
 
 // SaysOnlyFile reports whether a type leaves it to Sniff what the response is.
 func SaysOnlyFile(contentType string) bool {
-	return mentions([]byte(contentType), "gzip octet-stream download")
+	return mentions([]byte(contentType), "gzip octet-stream download application/zip x-zip")
 }
 
 // MayBeMistyped reports whether Sniff can find a better type.
@@ -65,7 +69,7 @@ func MayBeMistyped(contentType string) bool {
 	return SaysOnlyFile(contentType) || slices.Contains([]string{"", "text/plain", "application/json", "application/ld+json", "text/json", "text/xml", "application/xml"}, essence(contentType))
 }
 
-// Sniff returns a better type for a response whose own says only that it is a file, if that is a list, a PDF,
+// Sniff returns a better type for a response whose own says only that it is a file, if that is a list, a PDF, a file of an office program,
 // a film's manifest or a descriptor of tiles. Programs also send the last two as any text, JSON or XML.
 func Sniff(contentType string, start func(size int64) []byte) string {
 	if !MayBeMistyped(contentType) {
@@ -90,6 +94,8 @@ func Sniff(contentType string, start func(size int64) []byte) string {
 		return "application/dash+xml"
 	case bytes.HasPrefix(start, []byte("%PDF-")):
 		return "application/pdf"
+	case beginsOfficeFile(start):
+		return "application/msword" // Its content says which kind it is.
 	case isFile && isList(start):
 		return "text/xml"
 	}
@@ -97,7 +103,8 @@ func Sniff(contentType string, start func(size int64) []byte) string {
 }
 
 func formatOf(url, contentType string) format {
-	switch strings.ToLower(essence(lastType(contentType))) {
+	mediaType := strings.ToLower(essence(lastType(contentType)))
+	switch mediaType {
 	case "text/html":
 		return formatHTML
 	case "application/xhtml+xml", "image/svg+xml":
@@ -125,6 +132,9 @@ func formatOf(url, contentType string) format {
 		return max(formatOfName(url), formatPlain)
 	case "", "unknown/unknown", "application/unknown":
 		return max(formatOfName(url), formatUnstated)
+	}
+	if isOfficeType(mediaType) {
+		return formatOffice
 	}
 	return formatOfName(url)
 }
@@ -165,6 +175,8 @@ func formatOfName(url string) format {
 		return formatCSS
 	case extension == ".pdf":
 		return formatPDF
+	case isOfficeExtension(extension):
+		return formatOffice
 	case extension == ".m3u8", extension == ".m3u", extension == ".mpd":
 		return formatFilm
 	case extension == ".pls", extension == ".ram":

@@ -48,6 +48,8 @@ const (
 	importMap
 	frameDocument // a srcdoc
 	appletTag     // all of its attributes
+	writtenURL    // an embed that an XSLT sheet writes out
+	writtenStyle  // CSS likewise
 
 	// In feeds and sitemaps:
 	feedURL  // an element's text, with any CDATA sections
@@ -230,7 +232,7 @@ func (s *htmlScanner) startTag(at int) int {
 		s.feed.lastTag, s.feed.basedAtLastTag = at-len("<"), s.feed.based
 		return s.feedElement(s.text[at:nameEnd], &t, end)
 	case formatXSLT:
-		s.transformElement(s.text[at:nameEnd], &t)
+		s.transformElement(s.text[at:nameEnd], &t, end)
 		return end
 	case formatXHTML:
 		if local := localName(name); len(local) < len(name) {

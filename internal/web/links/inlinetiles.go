@@ -5,6 +5,7 @@ package links
 import (
 	"bytes"
 	"encoding/json"
+	"regexp"
 	"slices"
 
 	"github.com/tdewolff/parse/v2/js"
@@ -78,16 +79,20 @@ func appendAsJSON(text []byte, t token) []byte {
 // variableMark begins a name that has not turned out to be a key. An object that still has one depends on what the script computes.
 const variableMark, maxKeyBytes = "<variable>", 64
 
+// describesPicture matches the JSON of an object that is a descriptor, and not code that only names a format.
+var describesPicture = regexp.MustCompile(`[{,]"(?:type":"zoomifytileservice|xmlns":"https?://schemas.microsoft.com/deepzoom|@context":"https?://iiif.io/api/image)`)
+
 func (f *Finder) listInlineTiles(object []byte) {
 	for _, constant := range []string{"true", "false", "null"} {
 		object = bytes.ReplaceAll(object, []byte(`"`+variableMark+constant+`"`), []byte(constant))
 	}
-	if bytes.Contains(object, []byte(variableMark)) {
+	if bytes.Contains(object, []byte(variableMark)) || !json.Valid(object) {
+		f.summary.TilesLeftOut = f.summary.TilesLeftOut || describesPicture.Match(object)
 		return
 	}
 	found := tiles.ListObject(tiles.Descriptor{URL: f.base, Body: object, Proceed: f.proceed, Found: func(url []byte, hop crawl.Hop) {
 		f.inlineTiles++
 		f.emitTile(url, hop)
 	}}, maxPageTiles-f.inlineTiles)
-	f.summary.TooManyTiles = f.summary.TooManyTiles || found.CutShort
+	f.summary.TilesLeftOut = f.summary.TilesLeftOut || found.CutShort
 }

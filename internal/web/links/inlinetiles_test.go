@@ -1,14 +1,12 @@
 package links
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func inlineTilesOf(script string) (files []string, _ Summary) {
@@ -33,20 +31,21 @@ func TestAPictureThatAScriptDescribesHasItsTilesListed(t *testing.T) {
 
 func TestThePicturesOfAPageShareItsTiles(t *testing.T) {
 	files, summary := inlineTilesOf(strings.Repeat(`show({type: "zoomifytileservice", width: 9000, height: 9000, tilesUrl: "/z/"});`, 100))
-	if len(files) > maxPageTiles || len(files) < maxPageTiles/2 || !summary.TooManyTiles {
-		t.Errorf("it has %d tiles; too many: %t", len(files), summary.TooManyTiles)
+	if len(files) > maxPageTiles || len(files) < maxPageTiles/2 || !summary.TilesLeftOut {
+		t.Errorf("it has %d tiles; too many: %t", len(files), summary.TilesLeftOut)
 	}
 }
 
 func TestAPictureWhoseSizeAScriptComputesHasItsTilesOrAWarning(t *testing.T) {
 	const viewer = `OpenSeadragon({tileSources: {type: "zoomifytileservice", width: %s, height: 9, tilesUrl: "/z/"}})`
-	isTile := func(file string) bool { return strings.HasPrefix(file, "/z/TileGroup") }
-	if files, _ := inlineTilesOf(fmt.Sprintf(viewer, "300")); !slices.ContainsFunc(files, isTile) {
-		t.Fatalf("with a literal size it lists %v", files)
+	for script, want := range map[string]bool{
+		fmt.Sprintf(viewer, "300"): false, fmt.Sprintf(viewer, "2 * 150"): true, fmt.Sprintf(viewer, "page.width"): true,
+		`show({Image: {xmlns: "http://schemas.microsoft.com/deepzoom/2008", Url: folder, Size: {Width: w, Height: h}}})`: true,
+		`show({"@context": "http://iiif.io/api/image/2/context.json", "@id": id})`:                                       true,
+		`show({id: box, tileSources: "/deepzoom/a.dzi"}); function f(a) { return a.type == "zoomifytileservice" }`:       false,
+	} {
+		if _, summary := inlineTilesOf(script); summary.TilesLeftOut != want {
+			t.Errorf("%s leaves tiles out: %t", script, !want)
+		}
 	}
-	var breach error
-	if files, summary := inlineTilesOf(fmt.Sprintf(viewer, "2 * 150")); !slices.ContainsFunc(files, isTile) && !summary.TooManyTiles {
-		breach = errors.New("no tile is listed, and the summary does not say so")
-	}
-	knownbug.Shows(t, "2030", breach)
 }

@@ -1,16 +1,11 @@
 package links
 
 import (
-	"archive/zip"
-	"bytes"
-	"errors"
-	"io"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func TestFilesThatOnlyListsAndViewersNameAreFound(t *testing.T) {
@@ -27,6 +22,9 @@ func TestFilesThatOnlyListsAndViewersNameAreFound(t *testing.T) {
 		{"/", "text/html", `<iframe src="//v.test/?x=1&src=http%3A%2F%2Fa.test%2F1.docx"></iframe>`, "Ehttp://v.test/?x=1&src=http%3A%2F%2Fa.test%2F1.docx L/1.docx"},
 		{"/", "text/html", `<a href="//v.test/?u=http://a.test/page&m=http://b.test/1.png">`, "Lhttp://v.test/?u=http://a.test/page&m=http://b.test/1.png"},
 		{"/", "text/html", `<div data-srcset="/1.jpg 1x, /2.jpg 2x">`, "E/1.jpg E/2.jpg"},
+		{"/", "text/html", `<div data-src="1.mp4" data-title="2.mp4" data-webm="/f/3.webm?x#t=1" data-note="see /4.mp3">`, "E/1.mp4 E/f/3.webm?x"},
+		{"/x/s.xsl", "text/xsl", `<xsl:stylesheet><xsl:import href="t.xsl"/><link rel="stylesheet" href="/s.css"/><style>a { background: url(b.png) }</style>` +
+			`<img src="logo.png"/><img src="{image:loc}"/><a href="/no"/></xsl:stylesheet>`, "E/x/t.xsl E/s.css E/maps/b.png E/maps/logo.png"},
 		{"/t/tour.xml", "text/xml", `<krpano><scene thumburl="%VIEWER%/s.jpg"><image><cube url="%s.jpg"/></image></scene></krpano>`,
 			"E/t/s.jpg E/t/l.jpg E/t/f.jpg E/t/r.jpg E/t/b.jpg E/t/u.jpg E/t/d.jpg"},
 		{"/tour.xml", "text/xml", `<krpano><image><flat url="l%l/%0v_%h.jpg" multires="512,512x100,1000x200"/></image></krpano>`, "E/l1/01_1.jpg E/l2/01_1.jpg E/l2/01_2.jpg"},
@@ -34,23 +32,11 @@ func TestFilesThatOnlyListsAndViewersNameAreFound(t *testing.T) {
 		{"/tour.xml", "text/xml", `<krpano><image><cube url="%s%v%h.jpg" multires="1,99999999"/></image></krpano>`, ""},
 	} {
 		var got []string
-		new(Finder).Find(Document{URL: "http://a.test" + c.path, ContentType: c.kind, Body: []byte(c.body)}, func(url []byte, hop crawl.Hop) {
+		new(Finder).Find(Document{URL: "http://a.test" + c.path, ContentType: c.kind, Body: []byte(c.body), Embedder: "http://a.test/maps/sitemap.xml"}, func(url []byte, hop crawl.Hop) {
 			got = append(got, string(rune(hop))+strings.TrimPrefix(string(url), "http://a.test"))
 		})
 		if !slices.Equal(got, strings.Fields(c.want)) {
 			t.Errorf("%s gives %v, want %s", c.body, got, c.want)
 		}
 	}
-}
-
-func TestTheLinksOfAnEPUBAreFound(t *testing.T) {
-	var book bytes.Buffer
-	w := zip.NewWriter(&book)
-	chapter, _ := w.Create("1.xhtml") // A bytes.Buffer does not fail.
-	_, _ = io.WriteString(chapter, `<a href="http://a.test/notes">Notes</a>`)
-	_ = w.Close()
-	breach := errors.New("the link is not found")
-	doc := Document{URL: "http://a.test/b.epub", ContentType: "application/epub+zip", Body: book.Bytes(), Stream: func(_ int64, use func(io.Reader)) { use(&book) }}
-	new(Finder).Find(doc, func([]byte, crawl.Hop) { breach = nil })
-	knownbug.Shows(t, "1995", breach)
 }

@@ -1,5 +1,5 @@
 // Package links finds the URLs that a response refers to: in HTML, CSS, scripts,
-// manifests, feeds, sitemaps, DASH and HLS, descriptors of tiles, PDFs and headers. It reports what a format's
+// manifests, feeds, sitemaps, DASH and HLS, descriptors of tiles, PDFs, books, files of office programs and headers. It reports what a format's
 // own rules say is a URL, and what a page writes out for its scripts and plug-ins (written.go).
 //
 // It follows the HTML and CSS tokenizers' rules for where markup begins and
@@ -47,8 +47,9 @@ const stepsPerPause = 16 << 10
 type Document struct {
 	URL         string    // normalised
 	ContentType string    // all fields of that name, joined by commas
-	Body        []byte    // one byte more than MaxBytes shows that it goes on. A PDF needs none
+	Body        []byte    // one byte more than MaxBytes shows that it goes on. What IsStreamed needs none
 	Inherited   string    // the Charset of the document that embeds it, for a style sheet that names none, a playlist, or a descriptor of tiles
+	Embedder    string    // the URL of that document, for an XSLT sheet
 	QueriesIn   string    // the encoding that the page had, if the Body has been put into UTF-8
 	Fetched     time.Time // zero if unknown
 	IsSeed      bool      // if it only forwards to another page, that is reported as a redirect
@@ -82,7 +83,7 @@ type Summary struct {
 	IsList       bool  // it is a feed or a sitemap, whatever its type says
 	Live         bool  // it is the playlist of a stream that goes on
 	Protected    bool  // it is that of a film which plays only with a licence
-	TooManyTiles bool  // it describes more of them than may be listed
+	TilesLeftOut bool  // it describes more of them than may be listed, or some that only its scripts can work out
 	// Scripts is the same for pages whose scripts differ only in numbers and strings, and whose controls,
 	// data attributes and handlers have the same names. It is zero if there is no script, and no frame.
 	Scripts uint64
@@ -162,8 +163,11 @@ func (f *Finder) summarise() {
 func (f *Finder) findInBody(format format) {
 	long := len(f.doc.Body) > MaxBytes
 	switch {
+	case (format == formatPDF || format == formatOffice) && f.doc.Stream == nil: // Its caller wants only embeds.
 	case format == formatPDF:
 		f.findInPDF()
+	case format == formatOffice:
+		f.findInOfficeFile()
 	case !long || !f.findInLongList():
 		text := f.charset.open(f.doc.Body[:min(len(f.doc.Body), MaxBytes)], f.doc.ContentType)
 		f.charset.encodeQueriesIn(f.doc.QueriesIn)
@@ -286,6 +290,8 @@ func (f *Finder) follow(r ref) {
 		f.endBase()
 	case frameDocument:
 		f.findInEnclosed(f.attribute(r.span), func(hop crawl.Hop) crawl.Hop { return hop })
+	case writtenURL, writtenStyle:
+		f.followWritten(r)
 	case appletTag:
 		f.findInApplet(r.span)
 	case embedURL, frameURL:

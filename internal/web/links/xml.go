@@ -68,10 +68,39 @@ func (s *htmlScanner) styleInstruction(at int) int {
 // isTransformed reports whether a browser shows what XSLT makes of the document. A list needs none for its links.
 func (s *htmlScanner) isTransformed() bool { return s.transform != 0 && !s.feed.open }
 
-// transformElement notes the further sheets of an XSLT sheet. What that writes out is relative to the page, and so is left to a browser.
-func (s *htmlScanner) transformElement(name []byte, t *tag) {
-	if hasWord(localName(name), "include", "import") {
+// transformElement notes the further sheets of an XSLT sheet, and the embeds that the sheet writes out as they stand.
+// What the sheet computes is left to a browser.
+func (s *htmlScanner) transformElement(name []byte, t *tag, end int) {
+	written := func(at span) {
+		if !bytes.Contains(at.in(s.text), []byte("{")) {
+			s.add(at, writtenURL)
+		}
+	}
+	switch {
+	case hasWord(localName(name), "include", "import"):
 		s.add(t.href, embedURL)
+	case hasWord(name, "img", "script"):
+		written(t.src)
+	case equalFold(name, "link") && relationHop(t.rel.in(s.text), t.kind.in(s.text), t.href.in(s.text)) == crawl.HopEmbed:
+		written(t.href)
+	case equalFold(name, "style") && !t.selfClosing:
+		text, _ := s.elementText(end)
+		s.add(text, writtenStyle)
+	}
+	s.add(t.style, writtenStyle)
+}
+
+// followWritten reports what an XSLT sheet writes out. That is relative to the document which the sheet transforms.
+func (f *Finder) followWritten(r ref) {
+	if f.doc.Embedder == "" || !f.proceed(len(f.doc.Embedder)+len(f.base)) {
+		return
+	}
+	f.resolver.SetBase(f.doc.Embedder)
+	defer f.resolver.SetBase(f.base)
+	if r.syntax == writtenStyle {
+		f.findInCSS(f.xmlText(r.span), f.reportEmbed)
+	} else {
+		f.reportEmbed(f.attribute(f.reference(r.span)))
 	}
 }
 
