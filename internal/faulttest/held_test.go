@@ -3,7 +3,6 @@ package faulttest
 // These tests are of deleted crawls whose files stay.
 
 import (
-	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // wantHeld looks both at the tenant's use and at the crawl's status.
@@ -158,7 +156,7 @@ func TestTheOperatorsBackupHasEveryFileThatIsStillKept(t *testing.T) {
 	})
 }
 
-func TestADamagedImportThatIsDiscardedGoesBesideAnImportThatNeverHadItsOriginals(t *testing.T) {
+func TestADamagedImportThatIsDiscardedTwiceGoesBesideAnImportThatNeverHadItsOriginals(t *testing.T) {
 	t.Parallel()
 	whenRetired(t, func(n *newsroom) {
 		damaged := n.imported("a.warc", foreignRecord("response", "http://unrelated.test/", "sha1:"+strings.Repeat("Z", 32), htmlOK+"\r\nother"))
@@ -166,13 +164,10 @@ func TestADamagedImportThatIsDiscardedGoesBesideAnImportThatNeverHadItsOriginals
 		lacking := n.imported("b.warc", foreignRecord("revisit", "http://old.test/", someDigest, htmlOK+"\r\n"))
 		n.call("DELETE /v1/crawls/"+damaged.ID+"?discard=true", "", nil)
 		time.Sleep(15 * time.Minute)
-		var breach error
-		if kept := n.storedBytes("warc/" + damaged.ID); kept > 0 {
-			breach = fmt.Errorf("it keeps %d bytes: %+v", kept, n.use().Held)
-		}
-		knownbug.Shows(t, "2044", breach)
-		n.delete(lacking) // The known issue gives this advice.
+		n.wantHeld(damaged.ID, "needed")
+		n.call("DELETE /v1/crawls/"+damaged.ID+"?discard=true", "", nil) // The hold gives this advice.
 		n.awaitErased(damaged.ID)
+		n.call("GET /v1/crawls/"+lacking.ID, "", nil)
 	})
 }
 
@@ -195,11 +190,15 @@ func TestWASAPIListsNoPrunedRunOnceItsCollectionIsDeleted(t *testing.T) {
 		n.restart("c0")
 		n.deleteCollection("news")
 		n.slowCatalog.Store(false)
-		var breach error
-		if left := files(); left > 0 {
-			breach = fmt.Errorf("%d files of a pruned run are still listed", left)
+		for range 30 {
+			if left := files(); left > 0 {
+				n.Fatalf("%d files of a pruned run are still listed", left)
+			}
+			var page api.WebdataPage
+			if n.call("GET /wasapi/v1/webdata?filename="+runs[1]+"*", "", &page); page.Count > 0 {
+				n.Fatalf("a search by name finds %d files of a pruned run", page.Count)
+			}
+			time.Sleep(second)
 		}
-		knownbug.Shows(t, "2045", breach)
-		n.await("they have left the list", func() bool { return files() == 0 })
 	})
 }

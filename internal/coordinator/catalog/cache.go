@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -29,6 +30,9 @@ const nodeBytes = 64 << 20
 type Cache struct {
 	limitBytes int64
 	nodes      *tree.Cache // what has been read from the store
+
+	// noOrphansAfter is one more than the LastDeletion after which no deleted collection had a retired mark left.
+	noOrphansAfter atomic.Int64
 
 	mu        sync.RWMutex
 	usedBytes int64

@@ -203,7 +203,9 @@ func (c Catalog) Remaining(ctx context.Context, tenant, id string) (ledger.Crawl
 // Filed is CrawlOf for a crawl whose files a list has. The operator's list has those of every crawl that is still kept.
 func (c Catalog) Filed(ctx context.Context, tenant, id string) (ledger.Crawl, error) {
 	found, err := c.Needed(ctx, tenant, id)
-	if ledger.View(c.Ledger, func(s *rules.State) bool { return s.Catalog.HidesFiles(tenant, id) }) {
+	if ledger.View(c.Ledger, func(s *rules.State) bool {
+		return s.Catalog.HidesFiles(tenant, id) || s.Catalog.HidesFilesOf(tenant, found)
+	}) {
 		return ledger.Crawl{}, ledger.ErrNoCrawl
 	}
 	return found, err

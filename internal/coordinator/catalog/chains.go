@@ -55,10 +55,23 @@ func (c Catalog) Delete(ctx context.Context, call *ledger.Call, doomed ledger.Cr
 }
 
 // Discard has a crawl that is deleted already stop waiting for damage to be mended.
+// A crawl whose record is lost needs that to be deleted at all, so only a second call gives up what imports are assumed to need of it.
 func (c Catalog) Discard(ctx context.Context, call *ledger.Call, id string) error {
 	c.call = call
 	defer c.settleAround(ledger.Crawl{ID: id})
-	return c.Ledger.Update(ctx, c.call, func(s *rules.State, t *rules.Tx) error { s.Catalog.AskToDiscard(t, id); return nil })
+	isRepeated := ledger.Ask(c.Ledger, (*rules.Catalog).WantsDiscard, id)
+	var unread error
+	if isRepeated {
+		if _, unread = c.Needed(ctx, "", id); !IsRecordDamaged(unread) && unlessGone(unread) != nil {
+			return unread
+		}
+	}
+	return c.Ledger.Update(ctx, c.call, func(s *rules.State, t *rules.Tx) error {
+		if s.Catalog.AskToDiscard(t, id); IsRecordDamaged(unread) {
+			s.Collections.DropImportsReferences(t, id)
+		}
+		return nil
+	})
 }
 
 // Prune is Delete for a run that is older than its schedule keeps them.

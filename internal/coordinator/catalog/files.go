@@ -108,9 +108,13 @@ func (c Catalog) Files(ctx context.Context, query FileQuery) (FilePage, error) {
 	if err := l.gatherLoose(ctx); err != nil {
 		return FilePage{}, err
 	}
-	err := c.withIndex(ctx, func(index, *wire.Catalog) error {
+	orphans, err := c.orphansOf(ctx, query.Tenant) // first, since runs move from there
+	if err != nil {
+		return FilePage{}, err
+	}
+	err = c.withIndex(ctx, func(index, *wire.Catalog) error {
 		root, hidden := ledger.Ask2(c.Ledger, (*rules.Catalog).Discards, query.Tenant)
-		return l.fill(ctx, c.indexOf(root), append(hidden, l.relabelled()...))
+		return l.fill(ctx, c.indexOf(root), slices.Concat(hidden, orphans, l.relabelled()))
 	})
 	return l.FilePage, err
 }
@@ -193,7 +197,7 @@ func AwaitsSealing(c ledger.Crawl) bool {
 
 // gather adds the files of a crawl that is at hand.
 func (l *listing) gather(ctx context.Context, c ledger.Crawl) (err error) {
-	if _, seen := l.seen[c.ID]; seen || ledger.View(l.Ledger, func(s *rules.State) bool { return s.Catalog.HidesFiles(l.Tenant, c.ID) }) {
+	if _, seen := l.seen[c.ID]; seen || ledger.View(l.Ledger, func(s *rules.State) bool { return s.Catalog.HidesFilesOf(l.Tenant, c) }) {
 		return nil
 	}
 	if c.UnshownSince != 0 && time.Since(time.Unix(c.UnshownSince, 0)) > maxUnshown {

@@ -49,7 +49,7 @@ func (e *Editor) RetireMarks(ctx context.Context, r rules.Retention) (more bool,
 	return err == nil && len(due) == deletedAtOnce, err
 }
 
-// DeleteCollection also takes the collection's pruned runs out of its tenant's list of files, as many as it can in a moment. The leader sees to the rest.
+// DeleteCollection also returns the marks of the collection's pruned runs, as many as it can in a moment. The leader sees to the rest.
 func (c Catalog) DeleteCollection(ctx context.Context, call *ledger.Call, record *wire.CollectionRecord) error {
 	c.call = call
 	if err := c.Ledger.Update(ctx, c.call, func(s *rules.State, t *rules.Tx) error { return s.Collections.Delete(t, record) }); err != nil {
@@ -75,6 +75,61 @@ func (c Catalog) ReturnMarks(ctx context.Context) (found bool, _ error) {
 		}
 	}
 	return found, err
+}
+
+// maxOrphans bounds the memory of one page of a list of files.
+const maxOrphans = 4 * rules.MaxReturnedMarks
+
+// ErrOrphans is the answer to a list of files that would have to leave out more runs than that.
+var ErrOrphans = errors.New("the runs of a large collection are still being deleted; ask again later")
+
+// orphansOf returns a tenant's orphans: the runs that still have retired marks, although their collection has been deleted.
+// The operator's list leaves none out. A coordinator searches only from a deletion until no tenant has an orphan.
+func (c Catalog) orphansOf(ctx context.Context, tenant string) (orphans []string, _ error) {
+	deletion := ledger.View(c.Ledger, (*rules.Collections).LastDeletion)
+	if tenant == "" || c.Cache.noOrphansAfter.Load() == deletion+1 {
+		return nil, nil
+	}
+	collections, err := c.markedCollections(ctx)
+	if err != nil {
+		return nil, err
+	}
+	deleted := slices.DeleteFunc(collections, func(id string) bool {
+		_, missing := ledger.Ask2(c.Ledger, (*rules.Collections).Index, id)
+		return missing == nil
+	})
+	if len(deleted) == 0 {
+		c.Cache.noOrphansAfter.Store(deletion + 1)
+		return nil, nil
+	}
+	err = c.withIndex(ctx, func(x index, _ *wire.Catalog) (err error) {
+		orphans = nil
+		for i := 0; err == nil && i < len(deleted); i++ {
+			orphans, err = x.appendMarked(ctx, orphans, tenant, deleted[i])
+		}
+		return err
+	})
+	return orphans, err
+}
+
+// appendMarked adds the runs of a collection that have retired marks, if the collection was the tenant's.
+func (x index) appendMarked(ctx context.Context, ids []string, tenant, collection string) ([]string, error) {
+	before := len(ids)
+	for row, err := range x.Scan(ctx, tree.Prefixed(marksPrefix+collection+"/"), nil) {
+		if err != nil {
+			return nil, err
+		}
+		id := lastPart(row.Key)
+		if len(ids) == before {
+			if entries, err := x.entries(ctx, id); err != nil || entries[id].GetTenant() != tenant {
+				return ids, err
+			}
+		}
+		if ids = append(ids, id); len(ids) > maxOrphans {
+			return nil, ErrOrphans
+		}
+	}
+	return ids, nil
 }
 
 // markedCollections returns the ids of those that have retired marks. It reads one row of each.

@@ -36,6 +36,11 @@ func (s *Catalog) HidesFiles(tenant, id string) bool {
 	return s.IsDeleted(id) || tenant != "" && s.IsDiscarded(id)
 }
 
+// HidesFilesOf is HidesFiles, but also knows a run whose mark has retired, and whose collection has been deleted since.
+func (s *Catalog) HidesFilesOf(tenant string, c Crawl) bool {
+	return s.HidesFiles(tenant, c.ID) || tenant != "" && s.markOf(c) != nil && !s.IsPrunedRun(c)
+}
+
 // Discards returns the catalog, and the crawls that it may still have in a list of files which must leave them out.
 func (s *Catalog) Discards(tenant string) (*wire.Catalog, []string) {
 	return s.root, s.unappliedOf(tenant, func(id string) bool { return s.HidesFiles(tenant, id) })

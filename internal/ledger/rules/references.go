@@ -6,6 +6,7 @@ package rules
 // The source is then an external source (externals.go), like any crawl that is needed.
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/harborlight/fairshare/internal/archive"
@@ -104,6 +105,16 @@ func (s *Collections) NoteReferences(t *Tx, source, tenant string, references ma
 		}
 		g.Doubted = true
 	})
+}
+
+// DropImportsReferences lets a crawl go although imports may have their originals in it.
+func (s *Collections) DropImportsReferences(t *Tx, source string) {
+	if g := s.external(t, source); len(g.GetLoans()) > 0 {
+		s.editExternalSource(t, source, g.Tenant, func(g *wire.ExternalSource) {
+			maps.DeleteFunc(g.Loans, func(_ string, reference *wire.Need) bool { return len(reference.Embeds) == 0 })
+			g.Doubted = true
+		})
+	}
 }
 
 // NoteMatched follows NoteReferences for all that a match has found. It does nothing if the crawl may have left another collection since its record was read.

@@ -27,7 +27,8 @@ func HoldAdvice(reason rules.HoldReason) string {
 	case rules.HeldForRunning:
 		return "A running crawl that reads its collection may have found pages in this crawl. The cluster asks that crawl to save what it has found, usually within two minutes. Suspending it for a moment has the same effect."
 	case rules.HeldAsNeeded:
-		return "Later crawls or imports need some of its pages. Those pages go when you delete the crawls that need them."
+		return "Later crawls or imports need some of its pages. Those pages go when you delete the crawls that need them. " +
+			"If this crawl's record is lost, the cluster can only assume that. If you can spare the pages, delete this crawl once more with --discard."
 	default:
 		return "The cluster is finding out whether other crawls need its pages. That usually takes under a minute."
 	}

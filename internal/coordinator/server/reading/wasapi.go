@@ -129,6 +129,9 @@ func (s *Service) findFiles(ctx context.Context, caller httpapi.Caller, in *webd
 	for _, id := range found.Damaged {
 		s.cfg.Log.Error("a list of sealed files is damaged", "crawl", id)
 	}
+	if errors.Is(err, catalog.ErrOrphans) {
+		err = fmt.Errorf("%w: %w", httpapi.ErrIncomplete, err)
+	}
 	return found, skipped, err
 }
 
