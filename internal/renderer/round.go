@@ -40,9 +40,10 @@ type round struct {
 	from    crawl.Entry // the page's document
 	scope   *crawl.Scope
 	matched time.Duration
-	bytes   int                     // of the URLs in the reply
-	known   map[browser.Link]bool   // to the crawl, or in this reply
-	files   map[string]bool         // see browser.Result.CalledFiles
+	bytes   int                   // of the URLs in the reply
+	known   map[browser.Link]bool // to the crawl, or in this reply
+	files   map[string]bool       // see browser.Result.CalledFiles
+	framed  browser.FramedLinks
 	written leftout.Tally           // the links by ftp and the like that the worker has counted in the page's text
 	savedIn map[browser.Link]string // their crawl.SavedIn
 
@@ -192,8 +193,16 @@ func (j *round) judge(url string, hop crawl.Hop) (crawl.Link, crawl.Skip) {
 		link.Details = link.Details.With(crawl.CalledFile, "1")
 	}
 	link, skip := j.scope.Admit(j.from, link)
+	if skip == "" && link.IsLinkedFile() && !j.framed.IsOwn(url, j.isOwnFrame) {
+		skip = crawl.SkipScope
+	}
 	j.matched += time.Since(began)
 	return link, skip
+}
+
+// isOwnFrame reports whether the files that a frame of the page links to are fetched, as a worker would judge it.
+func (j *round) isOwnFrame(url string) bool {
+	return j.scope.IsOwnPage(crawl.Entry{URL: url, Via: j.from.URL, Path: j.from.Path + string(crawl.HopEmbed)})
 }
 
 func (j *round) await(missing []string) {
@@ -212,7 +221,7 @@ func series(url string) string {
 // report puts into the reply what the browser has found, as far as that is in scope and not known.
 func (j *round) report(result browser.Result) {
 	var fresh, tooDeep crawl.LinksBuilder
-	j.Skips, j.files = map[string]int64{}, result.CalledFiles
+	j.Skips, j.files, j.framed = map[string]int64{}, result.CalledFiles, result.Framed
 	left := result.Unsupported.Without(j.written)
 	add := func(link browser.Link, details crawl.Details) (inScope bool) {
 		admitted, skip := j.judge(link.URL, link.Hop)

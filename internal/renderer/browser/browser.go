@@ -121,6 +121,7 @@ type Result struct {
 	Needed      []string        // the scripts that it asked for, and their data, whether or not it got them
 	Links       []Link          // of the final DOM
 	CalledFiles map[string]bool // the URLs of those that it says are files
+	Framed      FramedLinks     // which of those only a frame of another origin has
 	Unsupported leftout.Tally   // its links by ftp and the like
 	Forward     string          // where it first goes by itself
 	Misled      bool            // That may be no move, but an advertisement, or a branch for errors since its scripts had lacked something.

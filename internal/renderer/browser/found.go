@@ -66,6 +66,9 @@ func (r *requests) search(ctx context.Context, documents []*document, selectors 
 					r.found.CalledFiles[r.page.Session.Hide(string(url))] = true
 				}
 			}
+			if hop == crawl.HopLink && len(r.linked) < MaxLinks {
+				r.found.Framed.note(r.page.Session.Hide(string(url)), base, doc.foreign)
+			}
 			// What the page has requested is saved or missed already, perhaps with another time in its URL.
 			if hop == crawl.HopLink || !r.hasAsked(r.page.key(string(url))) && !urlwords.IsBeacon(url) {
 				r.link(string(url), hop)
