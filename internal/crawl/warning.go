@@ -224,7 +224,7 @@ func (c WarningCode) Advice() string {
 	case WarnFileMissing:
 		return "These files are not kept, because they could not be fetched or differ from what their list says. The import's list of files gives the reason for each. Once the cause is mended, import the list again. The new import fetches only the missing files."
 	case WarnDamaged:
-		return "Some of the crawl's objects in the store are damaged or missing. Ask the operator to restore the objects. " +
+		return "Some of the crawl's objects in the store are damaged or missing. Ask the operator to restore the objects, and then verify the crawl. " +
 			"Until then, a download that needs the objects fails. A download with skip_damaged has all the other pages."
 	}
 	return ""
@@ -259,8 +259,8 @@ func (c WarningCode) adviceForPosts(spec *Spec) string {
 		return c.Advice() + " No setting of clicks helps if the control accepts a notice about cookies. " + ownConsentAdvice
 	case spec.Posts != PostsAll:
 	case c == WarnNotCaptured:
-		return "These pages make requests that the crawl did not send, so the content from the answers is missing. If the requests are POSTs to another host, give a seed at that host. " +
-			"No setting sends WebSockets, POSTs of over 32 KiB, or other forms than those of pagers and of notices about cookies."
+		return "These pages make requests that the crawl did not send, so the content from the answers is missing. If the requests are POSTs to another host of the page's own domain, give a seed at that host. " +
+			"No setting sends POSTs that may change a site to another domain. Nor does any send WebSockets, POSTs of over 32 KiB, or other forms than those of pagers and of notices about cookies."
 	case c == WarnConsentWall:
 		return consentWallAdvice + "If the site keeps the answer in a session, set cookies to all. " + ownConsentAdvice
 	}

@@ -226,7 +226,7 @@ func (n *newsroom) openRaw(site rawSite, guard func(*http.Request) string) {
 		return cmp.Or(own, site[r.Host+"*"], site[r.Host+r.URL.Path], usual)
 	}
 	n.edit(func() {
-		for host := range strings.FieldsSeq("a.test www.a.test b.test o.news.test") {
+		for host := range strings.FieldsSeq("a.test www.a.test sso.a.test b.test o.news.test") {
 			n.outlets[host] = &outlet{raw: answer}
 		}
 	})
@@ -259,8 +259,8 @@ func adviceOf(c api.Crawl, code crawl.WarningCode) string {
 }
 
 func TestAUserWhoFollowsAWarningsAdviceGetsThePage(t *testing.T) {
-	for _, c := range adviceCases() {
-		for _, kind := range []string{"crawl", "watch"} {
+	for _, kind := range []string{"crawl", "watch"} {
+		for _, c := range append(adviceCases(), furtherAdviceCases()...) {
 			t.Run(strings.TrimSpace(fmt.Sprint(kind, " ", c.code, " ", c.name)), func(t *testing.T) {
 				t.Parallel()
 				inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) { c.follow(n, kind == "watch") })

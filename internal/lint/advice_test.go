@@ -25,7 +25,7 @@ var adviceTests = map[string]string{
 	"consent_wall":               "internal/renderer TestACrawlPassesAWallOrGivesAdviceThatDoes",
 	"cookies_forgotten":          "lab/e2e TestEachPageHasASessionOfItsOwnAndTheWarningsAdviceGetsTheRest",
 	"crawl_limit_reached":        followsAdvice,
-	"damaged":                    "internal/faulttest TestOneWrongBitCostsAnImportsSalvageOnePage",
+	"damaged":                    "internal/faulttest TestADamagedCrawlIsWholeOnceItsObjectsAreRestored",
 	"depth_limit_reached":        followsAdvice,
 	"domain_limit_reached":       followsAdvice,
 	"embeds_given_up":            followsAdvice,
@@ -71,23 +71,6 @@ var adviceTests = map[string]string{
 	"url_failed":                 followsAdvice,
 }
 
-// untestedSteps lists the further steps of some warnings' advice, which the tests above do not follow.
-var untestedSteps = map[string]string{
-	"certificate_invalid": "a retry after SSL_CERT_FILE has changed",
-	"cookies_forgotten":   "fewer seeds, or a session, when seeds set too many cookies",
-	"damaged":             "restoring the objects by hand; the test does not look at the warning",
-	"host_given_up":       "a higher host_patience_s",
-	"not_captured":        "a seed at the host of the POSTs",
-	"not_rendered":        "render set to all, after auto has passed over pages",
-	"proxy_error":         "nodes without --proxy-gets-names",
-	"render_incomplete":   "a seed at the site for which a seed's script leaves",
-	"session_ended":       "a seed at a host that has tried to replace a cookie",
-	"session_not_sent":    "session.public",
-	"tiles_limit_reached": "a higher max_linked_files, and a crawl from before format 12",
-	"tunnel_refused":      "a retry with --proxy-gets-names",
-	"url_blocked":         "cookies set to all, for pictures that need the seed's session",
-}
-
 // sourceOf joins the files that match a pattern, which begins at the root of the tree.
 func sourceOf(t *testing.T, pattern string) string {
 	var all strings.Builder
@@ -117,11 +100,9 @@ func TestEveryWarningHasATestOfItsAdvice(t *testing.T) {
 			t.Errorf("%s has no case for %s", test, code)
 		}
 	}
-	for _, table := range []map[string]string{adviceTests, untestedSteps} {
-		for code := range table {
-			if !slices.Contains(codes, code) {
-				t.Errorf("no warning has the code %s", code)
-			}
+	for code := range adviceTests {
+		if !slices.Contains(codes, code) {
+			t.Errorf("no warning has the code %s", code)
 		}
 	}
 }

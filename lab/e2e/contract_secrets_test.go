@@ -40,8 +40,14 @@ func headersNeedACertificate(in *installation) {
 	site.StartTLS()
 	defer site.Close()
 	noError(in.T, os.WriteFile(in.path("authority"), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: site.Certificate().Raw}), 0o600))
-	in.env, in.workerFlags = []string{"SSL_CERT_FILE=" + in.path("authority")}, []string{"--connect-to", "*=" + site.Listener.Addr().String()}
+	in.workerFlags = []string{"--connect-to", "*=" + site.Listener.Addr().String()}
 	in.open()
+	unknown := in.submit("https://example.com/", hasty, withPassword)
+	unknown.until("finished").has(in.T, "progress.failed", 1, "warnings.0.code", "certificate_invalid")
+	in.signal(workers, syscall.SIGTERM)
+	in.env = []string{"SSL_CERT_FILE=" + in.path("authority")}
+	in.start(workers)
+	unknown.retry("{}").until("finished").has(in.T, "seed_saved", true)
 
 	in.submit("https://example.com/", hasty, withPassword).until("finished").has(in.T, "seed_saved", true, "verify_tls", true)
 	in.submit("https://impostor.test/", hasty).until("finished").has(in.T, "progress.saved", 1)

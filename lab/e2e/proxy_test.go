@@ -6,6 +6,7 @@ import (
 	"net/http/httputil"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 )
 
@@ -75,4 +76,38 @@ func TestAProxyThatGetsNamesHasNoGatewayErrorSavedAndARetryGetsThePage(t *testin
 	same(t, "the crawl warns", strings.Contains(string(status.body), "proxy_error"), true)
 	mended.Store(true)
 	first.retry("{}").until("finished").has(t, "progress.saved", 1, "progress.failed", 0)
+}
+
+func TestARetryGetsWhatAProxyHasCostOnceTheOperatorHasChangedWhetherItGetsNames(t *testing.T) {
+	long(t)
+	t.Parallel()
+	proxy := new(squid)
+	front, back := httptest.NewServer(proxy), httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/broken" {
+			respond(407, "Sign in", "Server", "nginx")(w, r)
+		} else {
+			respond(200, "<a href=/broken>On</a>")(w, r)
+		}
+	}))
+	t.Cleanup(front.Close)
+	t.Cleanup(back.Close)
+	in := plan(t, program(t))
+	in.workerFlags = []string{"--allow-net", "127.0.0.1/32", "--allow-net", "::1/128", "--proxy", front.URL}
+	in.open()
+	restartWorkers := func(flags ...string) {
+		in.signal(workers, syscall.SIGTERM)
+		in.start(workers, flags...)
+	}
+	warns := func(j job, code string) bool { return strings.Contains(string(j.until("finished").body), code) }
+
+	refused := in.submit(strings.Replace(back.URL, "127.0.0.1", "localhost", 1)+"/", hasty, `"limits": {"host_patience_s": 1}`)
+	same(t, "the crawl warns of the tunnel", warns(refused, "tunnel_refused"), true)
+	restartWorkers("--proxy-gets-names")
+	named := refused.retry("{}")
+	named.until("finished").has(t, "progress.saved", 1, "seed_saved", true)
+	same(t, "the retry warns of the error", warns(named, "proxy_error"), true)
+
+	proxy.grants.Store(true)
+	restartWorkers()
+	named.retry("{}").until("finished").has(t, "progress.saved", 1, "progress.failed", 0)
 }
