@@ -17,7 +17,7 @@ func TestAPostToAnotherHostIsSentOnceThatHostHasASeed(t *testing.T) {
 	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
 		io.WriteString(w, map[string]string{
-			"a.test/":       `<!DOCTYPE html><script>fetch("//api.a.test/search", {method: "POST", body: "q"}).then((r) => r.text()).then(fetch)</script>`,
+			"a.test/":           `<!DOCTYPE html><script>fetch("//api.a.test/search", {method: "POST", body: "q"}).then((r) => r.text()).then(fetch)</script>`,
 			"api.a.test/search": "/goal",
 		}[r.Host+r.URL.Path])
 	})
