@@ -128,3 +128,20 @@ func TestAControlThatMightChangeSomethingIsFollowedOnceTheAdviceIs(t *testing.T)
 		t.Errorf("the advice has led to %q, and %+v", got, done.Warnings)
 	}
 }
+
+func TestARatingFormIsNotSentAsAPager(t *testing.T) {
+	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprint(w, `<!DOCTYPE html><p>`+strings.Repeat("The text. ", 20)+`</p><script></script><form method=post><p>How good was this article?</p>`)
+		for stars := 1; stars <= 5; stars++ {
+			fmt.Fprintf(w, `<button name=stars value=%d>%[1]d</button>`, stars)
+		}
+	})
+	request := localtest.Hasty("http://a.test/")
+	request.Posts, request.Clicks = new(crawl.PostsAll), new(crawl.ClicksAll)
+	if done := web.Finished(t, request); done.Progress.Saved == 0 {
+		t.Fatalf("it has saved nothing, and warns of %+v", done.Warnings)
+	}
+	if sent := web.take("POST"); len(sent) > 0 {
+		t.Errorf("it has rated the article: %q", sent)
+	}
+}

@@ -13,6 +13,7 @@ type description struct {
 	Fills       bool   // It submits a form that has fields to fill in.
 	Nofollow    bool
 	Peers       int  // the members of its family nearby, with itself
+	Scale       bool // It is a number among peers that do not show which of them is the present page.
 	Opens       bool // Its role is to show a part of the page.
 	Selects     bool // It is an option of a menu.
 	Pictured    bool // It is a picture, or lies in a player.

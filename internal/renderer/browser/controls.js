@@ -85,6 +85,13 @@
   const [FEW_LINKS, LITTLE_TEXT] = [10, 2000];
   let smallPage = ""; // The text of a page that shows so little that all of it may be a notice.
 
+  // A pager shows where the reader is, by leaving that number out or by marking it. A scale offers all its numbers alike.
+  const isScale = (peers) => {
+    const numbers = new Set(peers.slice(0, 200).map((peer) => String(label(peer)).trim()).filter((n) => /^\d+$/.test(n)).map(Number));
+    const [least, most] = [Math.min(...numbers), Math.max(...numbers)];
+    return least <= 1 && numbers.size === most - least + 1 && !peers.some((peer) => within(peer, "[aria-current],[class*=pager i],[class*=pagina i]"));
+  };
+
   const describe = (e, peers) => {
     const overlay = overlayOf(e);
     const group = lineage(e, 4).find((a) => peers.length > 1 && peers.every((peer) => a.contains(peer)));
@@ -100,6 +107,7 @@
       fills: e.type === "submit" && !!e.form && !!first(e.form, "textarea,input:read-write"),
       nofollow: /nofollow|none/i.test(e.rel + robots),
       peers: peers.length,
+      scale: /^\d+$/.test(label(e)) && isScale(peers),
       opens: is(e, "summary,[role=tab],[role=treeitem],[aria-expanded],[aria-controls],[aria-haspopup],[aria-selected],[popovertarget],[commandfor],[role=tablist] *"),
       selects: !!menu(e) && menu(e).form?.method !== "post",
       pictured: !!isLarge(picture(e)) || (!address(e) && lineage(e, 3).some((a) => a.textContent.length < 200 && first(a, "video,audio"))),

@@ -47,7 +47,7 @@ type posted struct {
 
 // turnsPage reports whether a control seems to lead to another page of a list.
 func (c *control) turnsPage() bool {
-	isNumbered := len(words(c.Label)) == 0 && c.Label != "" && c.Peers > 1
+	isNumbered := len(words(c.Label)) == 0 && c.Label != "" && c.Peers > 1 && (!c.Scale || codeWords.senseOf(c.Names).has(paging))
 	return c.rank == rankOnward || (c.rank == rankContent || c.rank == rankUnknown) && (isNumbered || codeWords.senseOf(c.Script).has(paging))
 }
 
