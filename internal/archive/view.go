@@ -40,6 +40,7 @@ type View struct {
 	crawl     string
 	base      int64 // the length of the warcinfo record
 	stretches []stretch
+	hasDoubts bool
 }
 
 // A stretch is a run of the WARC, and where its index is: in a table, or in a batch.
@@ -70,7 +71,7 @@ func (v *View) open(ctx context.Context) error {
 			return finalError{err}
 		}
 		v.crawl, v.base, v.stretches = m.Crawl, int64(len(m.info())), nil
-		v.damaged = m.Damaged
+		v.damaged, v.hasDoubts = m.Damaged, hasDoubts(m.Head.GetPosition())
 		end := m.Head.GetPosition().GetArchiveBytes()
 		v.Version = cmp.Or(v.Version, v.base+end)
 		unsealed := []*wire.Gap{{Start: m.Head.GetSealedBytes(), Length: end - m.Head.GetSealedBytes()}}

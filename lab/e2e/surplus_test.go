@@ -148,11 +148,16 @@ func TestACaptureThatMayBeAnotherPagesDoesNotReplay(t *testing.T) {
 	s := shell{t, program(t), newInternet(t), t.TempDir()}
 	u := s.up("--workers", "1")
 	u.call(201, "POST", "/v1/collections", `{"name": "news", "access": "public"}`)
-	crawlWithSurplusAnswer(s, func(seed string) job { return u.submit(seed, hasty, `"collection": "news"`) })
+	j, _ := crawlWithSurplusAnswer(s, func(seed string) job { return u.submit(seed, hasty, `"collection": "news"`) })
 	eventually(t, "the crawl's last page replays", func() bool { return u.cited("news", "/2999id_/http://a.test/slow").status == 200 })
-	var breach error
-	if news := u.cited("news", "/2999id_/http://a.test/news"); news.status == 200 && string(news.body) != "This is /news" {
-		breach = fmt.Errorf("/news replays as %q", news.body)
+	if news := u.cited("news", "/2999id_/http://a.test/news"); news.status != 404 {
+		t.Errorf("/news replays with %d, as %q", news.status, news.body)
 	}
-	showsKnownBug(t, "2040", breach)
+	for path, isAll := range map[string]bool{"/cdx?url=a.test/news": false, "/cdx?url=a.test/&matchType=prefix": true, "/cdxj": true} {
+		if lines := string(j.get(path).body); strings.Contains(lines, "/news") || strings.Contains(lines, "/slow") != isAll {
+			t.Errorf("%s has %s", path, lines)
+		}
+	}
+	j.retry(`{"keep_alive": false}`).finishes("a.test", "/news", 0)
+	eventually(t, "the retry's page replays", func() bool { return string(u.cited("news", "/2999id_/http://a.test/news").body) == "This is /news" })
 }

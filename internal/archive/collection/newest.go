@@ -91,7 +91,7 @@ func (c crawlPart) sorted(ctx context.Context, s stretch) (_ []index.Row, isSmal
 		} else if seen++; seen > maxSortedURLs && s.end-s.start > 1 {
 			found = sortedPages{}
 			break
-		} else if e.IsPage() && holds(c.Member, &e) {
+		} else if e.IsPage() && c.holds(&e) {
 			e.Digest, e.Via, e.Detail, e.DurationMS, e.Seed, e.Token = "", "", "", 0, 0, 0
 			key := index.NumberKey(index.NumberKey(pages, ^s.timeOf(&e))+c.Crawl, ^e.End())
 			found.rows = append(found.rows, index.Row{Key: key, Value: string(e.Append([]byte(stamp)))})

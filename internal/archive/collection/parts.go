@@ -131,6 +131,7 @@ func recordless(parts []indexPart) (members []*wire.Member) {
 type crawlPart struct {
 	*wire.Member
 	view   *archive.View
+	doubts archive.Doubts
 	cache  *lru.Cache
 	number int // in the table that it is going into
 }
@@ -163,10 +164,14 @@ func (o *opener) open(ctx context.Context, m *wire.Member) (crawlPart, error) {
 		}
 		return manifest, err
 	})
+	var doubts archive.Doubts
+	if err == nil {
+		doubts, err = view.Doubts(ctx)
+	}
 	if err != nil {
 		err = &UnreadCrawl{m.Crawl, err}
 	}
-	return crawlPart{Member: m, view: view, cache: o.index.Cache()}, err
+	return crawlPart{Member: m, view: view, doubts: doubts, cache: o.index.Cache()}, err
 }
 
 func (c crawlPart) rows(ctx context.Context, s span) index.Rows {
@@ -192,6 +197,6 @@ func (c crawlPart) byURL(ctx context.Context, s span) index.Rows {
 		if kind == originals {
 			return index.Row{Key: kind + row.Key[1:], Value: stamp + row.Value}, e.Failure == ""
 		}
-		return index.Row{Key: row.Key, Value: stamp + row.Value}, holds(c.Member, &e)
+		return index.Row{Key: row.Key, Value: stamp + row.Value}, c.holds(&e)
 	})
 }

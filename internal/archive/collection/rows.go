@@ -48,8 +48,8 @@ func (f Filter) keeps(c *Capture) (bool, error) {
 }
 
 // holds reports whether an entry of a member's archive is one of the collection's captures.
-func holds(m *wire.Member, e *index.Entry) bool {
-	return e.Failure == "" && (!m.Deleted || m.Pruned || e.IsEmbed()) && (len(m.Embeds) == 0 || archive.Covers(m.Embeds, e))
+func (c crawlPart) holds(e *index.Entry) bool {
+	return e.Failure == "" && !c.doubts.Cover(e) && (!c.Deleted || c.Pruned || e.IsEmbed()) && (len(c.Embeds) == 0 || archive.Covers(c.Embeds, e))
 }
 
 // The value of a capture's row is its member's number in four bytes, a byte of flags, the length of the crawl's id, that id, and the entry.

@@ -82,7 +82,7 @@ func renderCDXJ(j job, c *chunk, rows []index.Row) {
 	filename, withOriginals := warcName(j.crawl), j.crawl.Originals != nil
 	add := func(key string, e *index.Entry) {
 		switch {
-		case j.crawl.Retried && e.NeedsRetry(), isBorrowed(e):
+		case j.crawl.Retried && e.NeedsRetry(), isBorrowed(e), j.isInDoubt(e):
 		case j.apart && len(j.parts) > 1:
 			crawl, own := j.unshift(*e)
 			c.data = appendCDXJ(c.data, key, &own, WARCName(crawl, e))

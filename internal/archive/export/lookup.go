@@ -73,12 +73,18 @@ func (e *Exporter) lookUpExactly(ctx context.Context, c Crawl, l *lookup) error 
 	if err != nil {
 		return err
 	}
+	doubts, err := view.Doubts(ctx)
+	if err != nil {
+		return err
+	}
 	entries, err := view.Lookup(ctx, l.Query.URL)
 	if errors.Is(err, archive.ErrCommonKey) || l.Query.HasFilters() { // Either can take long.
-		return job{Exporter: e, ctx: ctx, crawl: c, view: view, parts: []crawlPart{{Crawl: c, view: view}}}.scan(l)
+		return job{Exporter: e, ctx: ctx, crawl: c, view: view, parts: []crawlPart{{Crawl: c, view: view, doubts: doubts}}}.scan(l)
 	}
 	for _, entry := range entries {
-		l.add(c.ID, entry)
+		if !doubts.Cover(&entry) {
+			l.add(c.ID, entry)
+		}
 	}
 	return err
 }
@@ -92,7 +98,8 @@ func (j job) scan(l *lookup) error {
 	more := true
 	take := func(rows []index.Row) {
 		for i := 0; more && i < len(rows); i++ {
-			more = rows[i].Key < until && l.add(j.unshift(index.Decode(rows[i].Value)))
+			e := index.Decode(rows[i].Value)
+			more = rows[i].Key < until && (j.isInDoubt(&e) || l.add(j.unshift(e)))
 		}
 	}
 	for rows, err := range j.rows(from) {

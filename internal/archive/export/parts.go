@@ -15,8 +15,9 @@ import (
 // A crawlPart is one crawl's WARC within a whole archive.
 type crawlPart struct {
 	Crawl
-	view  *archive.View
-	start int64
+	view   *archive.View
+	start  int64
+	doubts archive.Doubts
 }
 
 func (p crawlPart) end() int64 { return p.start + p.view.Version }
@@ -34,17 +35,28 @@ func (j job) openParts(version int64, giveUp <-chan time.Time) (parts []crawlPar
 		if err != nil {
 			return nil, err
 		}
-		parts, start = append(parts, crawlPart{c, view, start}), start+view.Version
+		doubts, err := view.Doubts(j.ctx)
+		if err != nil {
+			return nil, err
+		}
+		parts, start = append(parts, crawlPart{c, view, start, doubts}), start+view.Version
 	}
 	return parts, nil
 }
 
 // unshift returns the crawl that has an entry's record, and the entry with its offset in that.
 func (j job) unshift(e index.Entry) (crawl string, _ index.Entry) {
-	p := j.parts[sort.Search(len(j.parts), func(i int) bool { return j.parts[i].start > e.Offset })-1]
+	p := j.partOf(&e)
 	e.Offset -= p.start
 	return p.ID, e
 }
+
+func (j job) partOf(e *index.Entry) *crawlPart {
+	return &j.parts[sort.Search(len(j.parts), func(i int) bool { return j.parts[i].start > e.Offset })-1]
+}
+
+// isInDoubt reports whether a response may be another URL's. No index lists it.
+func (j job) isInDoubt(e *index.Entry) bool { return e.Offset >= 0 && j.partOf(e).doubts.Cover(e) }
 
 // mergedRows is the views' Rows, for the kinds ByOffset and ByURL.
 func (j job) mergedRows(from string) index.Rows {
