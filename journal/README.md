@@ -176,6 +176,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 134 | [What the fixes since format 8 cost](134-what-the-fixes-cost.md) |
 | 135 | [Leads on format 9](135-leads-on-format-9.md) |
 | 193 | [Format 12, checked and timed](193-format-12-checked.md) |
+| 197 | [Every refusal is tested, and no name decides](197-every-refusal-is-tested.md) |
 | 136 | [Tests that fail by chance](136-tests-that-fail-by-chance.md) |
 | 142 | [A restart is no move](142-a-restart-is-no-move.md) |
 | 154 | [The limits, sorted](154-the-limits-sorted.md) |

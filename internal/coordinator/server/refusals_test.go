@@ -9,18 +9,17 @@ import (
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
-func TestAPageThatNeedsItsSeedsCookieIsSavedOrWarnedOf(t *testing.T) {
+func TestAPageThatNeedsItsSeedsCookieIsSaved(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		cookie        string
-		forHEAD, open bool // open: the bug shows
+		cookie  string
+		forHEAD bool
 	}{
-		"an ordinary session":       {"visit", true, false},
-		"a name with an underscore": {"_pass", true, true},
-		"a HEAD's id admits nobody": {"visit", false, true},
+		"an ordinary session":       {"visit", true},
+		"a name with an underscore": {"_pass", true},
+		"a HEAD's id admits nobody": {"visit", false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -49,17 +48,51 @@ func TestAPageThatNeedsItsSeedsCookieIsSavedOrWarnedOf(t *testing.T) {
 			}))
 			t.Cleanup(site.Close)
 			done := localtest.StartWith(t, "*="+site.Listener.Addr().String()).Finished(t, localtest.Hasty("http://a.test/"))
-			if admitted.Load()+refused.Load() == 0 {
-				t.Fatalf("it has not asked for the page, and warns %+v", done.Warnings)
+			if admitted.Load() != 1 || refused.Load() > 2 || (len(done.Warnings) == 0) != c.forHEAD {
+				t.Errorf("the page was served %d times and refused %d times, and the crawl warns %+v", admitted.Load(), refused.Load(), done.Warnings)
 			}
-			var breach error
-			if admitted.Load() == 0 && len(done.Warnings) == 0 {
-				breach = fmt.Errorf("the page was refused %d times, and nothing warns", refused.Load())
-			}
-			if c.open {
-				knownbug.Shows(t, "2039", breach)
-			} else if admitted.Load() == 0 {
-				t.Errorf("the page is not saved, and it warns %+v", done.Warnings)
+		})
+	}
+}
+
+func TestWhatASiteKeepsFromNewcomersIsSaved(t *testing.T) {
+	t.Parallel()
+	for name, refuse := range map[string]http.HandlerFunc{
+		"/picture.png": http.NotFound,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var visitors, served, missing atomic.Int64
+			site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				w.Header().Set("Content-Type", "text/html")
+				sent, err := r.Cookie("visit")
+				if id := "0ther4711f00d"; err != nil {
+					if r.URL.Path == "/" {
+						id = "5eed4711f00d"
+					}
+					http.SetCookie(w, &http.Cookie{Name: "visit", Value: fmt.Sprint(id, visitors.Add(1)), Path: "/"})
+				}
+				switch {
+				case r.URL.Path == "/":
+					fmt.Fprint(w, "<html><a href=/inner>Inner</a><a href=/story>The story</a>")
+				case r.URL.Path == "/inner":
+					fmt.Fprint(w, "<html><img src=/picture.png><img src=/missing.png>")
+				case r.URL.Path == "/missing.png":
+					missing.Add(1)
+					http.NotFound(w, r)
+				case r.URL.Path != name:
+					fmt.Fprint(w, "This is ", r.URL.Path)
+				case err != nil || !strings.HasPrefix(sent.Value, "5eed"):
+					refuse(w, r)
+				default:
+					served.Add(1)
+					fmt.Fprint(w, "Once upon a time.")
+				}
+			}))
+			t.Cleanup(site.Close)
+			done := localtest.StartWith(t, "*="+site.Listener.Addr().String()).Finished(t, localtest.Hasty("http://a.test/"))
+			if served.Load() != 1 || missing.Load() > 2 || len(done.Warnings) > 0 {
+				t.Errorf("it was served %d times, a missing file took %d requests, and the crawl warns %+v", served.Load(), missing.Load(), done.Warnings)
 			}
 		})
 	}

@@ -87,11 +87,11 @@ func TestASwitchThatFormat11HadQueuedIsSavedWithoutTheSession(t *testing.T) {
 func TestAPageThatShowsNothingIsAskedForAgainOnlyIfItLackedItsSeedsSession(t *testing.T) {
 	for _, status := range []int{http.StatusNotFound, http.StatusPaymentRequired, http.StatusGone, http.StatusOK, http.StatusInternalServerError} {
 		withRig(t, ample(t), func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) }, func(t *testing.T, r *rig) {
-			for name, want := range map[string]wire.Outcome{"id": wire.Outcome_ASK_AGAIN, "_ga": wire.Outcome_CAPTURED} {
+			for name, want := range map[string]wire.Outcome{"id": wire.Outcome_ASK_AGAIN, "_pass": wire.Outcome_ASK_AGAIN, "setting": wire.Outcome_CAPTURED} {
 				c, kept := r.crawl(name), crawl.Details("").With(crawl.InnerCookies, partition.InnerCookiesKept)
 				task := &wire.Task{
 					Id: 2, Url: "http://a.test/a", Via: "http://a.test/", Path: "L", LastTry: status >= 500,
-					Details: []byte(kept), Cookies: []*wire.Cookie{{Name: name, Value: "5eed4711"}},
+					Details: []byte(kept), Cookies: []*wire.Cookie{{Name: name, Value: "5eed4711", Setting: name == "setting"}},
 				}
 				c.Start(t.Context(), &wire.Visit{Id: 1, Tasks: []*wire.Task{task}}, c.terms)
 				if pages, _ := c.finish(); pages[0].Result.Outcome != want {
