@@ -17,3 +17,9 @@ A teaser or a lone notice has the status 200, so only a comparison could show it
 - A `HEAD` after the `GET` gives only a length, and a page that is sent in chunks has none. Lengths also differ at sound sites, by a banner for newcomers or a list of pages lately seen, so a warning would need a threshold. A sample would miss a lone notice.
 
 These kinds stay in [the limits](../docs/limits.md#cookies-and-signed-in-crawls).
+
+## Tests that were replaced
+| test | in its place |
+|---|---|
+| the case `_ga` of `TestAPageThatShowsNothingIsAskedForAgainOnlyIfItLackedItsSeedsSession` | `_pass` is asked for again, and a cookie that is no id is not |
+| the case "the seed's session" of `url_blocked` in `TestAUserWhoFollowsAWarningsAdviceGetsThePage` | The first crawl now gets the file, so that advice is gone. `TestWhatASiteKeepsFromNewcomersIsSaved` has the 403 |

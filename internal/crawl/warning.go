@@ -124,7 +124,7 @@ func (c WarningCode) Advice() string {
 		return "These URLs gave no response, or still gave a server error at the last try, so their content is missing. The crawl log lists the URLs. Retry the crawl later."
 	case WarnURLBlocked:
 		return "The site refused these URLs, in robots.txt or with a status such as 403, so their content is missing. After a passing ban, retry the crawl later. " +
-			"If the URLs are pictures or data that need the seed's session, crawl again with cookies set to all. Otherwise ask the site's owner to admit the crawler, and then retry the crawl."
+			"Otherwise ask the site's owner to admit the crawler, and then retry the crawl."
 	case WarnAddressRefused:
 		return "These URLs were not fetched, because workers refuse loopback and private addresses. " +
 			"Ask the operator to start the workers with --allow-net, such as --allow-net 127.0.0.0/8. Then retry the crawl."

@@ -56,16 +56,6 @@ func furtherAdviceCases() []adviceCase {
 			settings: `"limits": {"host_patience_s": 60}`, again: `"limits": {"host_patience_s": 3600}`,
 		},
 		{
-			code: crawl.WarnURLBlocked, name: "the seed's session", says: "cookies set to all", again: `"cookies": "all"`,
-			guard: func(r *http.Request) string {
-				if r.URL.Path == "/next" && r.Header.Get("Cookie") == "" {
-					return rawAnswer(200, `<img src="/goal">`, "Set-Cookie: PHPSESSID="+renewed)
-				}
-				return needsCookies("/goal", 403, id)(r)
-			},
-			site: rawSite{"a.test/": rawAnswer(200, `<a href="/next">more</a>`, "Set-Cookie: PHPSESSID="+id), "a.test/next": rawPage(`<img src="/goal">`)},
-		},
-		{
 			code: crawl.WarnCookiesForgotten, name: "large", says: "with a session", again: `"session": {"cookies": [` + strings.Join(stored, ",") + `]}`,
 			site: rawSite{"a.test/": rawAnswer(200, goalLink, set...)}, guard: needsCookies("/goal", 404, large...),
 		},

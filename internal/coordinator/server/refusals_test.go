@@ -59,6 +59,7 @@ func TestWhatASiteKeepsFromNewcomersIsSaved(t *testing.T) {
 	t.Parallel()
 	for name, refuse := range map[string]http.HandlerFunc{
 		"/picture.png": http.NotFound,
+		"/data.js":     func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -76,7 +77,7 @@ func TestWhatASiteKeepsFromNewcomersIsSaved(t *testing.T) {
 				case r.URL.Path == "/":
 					fmt.Fprint(w, "<html><a href=/inner>Inner</a><a href=/story>The story</a>")
 				case r.URL.Path == "/inner":
-					fmt.Fprint(w, "<html><img src=/picture.png><img src=/missing.png>")
+					fmt.Fprint(w, "<html><img src=/picture.png><img src=/missing.png><link rel=preload as=script href=/data.js>")
 				case r.URL.Path == "/missing.png":
 					missing.Add(1)
 					http.NotFound(w, r)
