@@ -15,9 +15,9 @@ A header need not state its member's size. The next header is then found by its 
 No format is parsed as XML. One rule serves all: an `href`, `src` or external `Target` that leaves the file is a link, and so is the target of a `HYPERLINK`. Word spreads such a field over several elements, which are joined first. The older files of Word, Excel and PowerPoint are searched for URLs in UTF-16, and RTF for its fields.
 
 ## The bound
-Only members with text are unpacked, up to 128 MiB in all. Each member counts as 4 KiB more, each tag as 8 bytes more, and a tag that is matched counts five times. Beyond that the crawl warns `search_cut_short`. So a very large spreadsheet can warn although it has no link.
+Only members with text are unpacked, up to 128 MiB in all. Each member counts as 1 KiB more, each tag as 8 bytes more, and a tag that is matched counts five times. Beyond that the crawl warns `search_cut_short`. So a very large spreadsheet can warn although it has no link.
 
 ## Not done
-- An Office file with a password is not known as such. Its links are not found.
+- An encrypted book, and a file of today's Office with a password, only warn. An older file with a password does not even that.
 - In the older files, a relative link is not found, nor one that is cut by the end of a sector that lies apart from the next.
 - The tests build their files. No file from Word itself was tried.

@@ -90,7 +90,7 @@ func (c WarningCode) Advice() string {
 		return "These URLs redirect through a check of cookies, and the crawl could save only the redirects. " +
 			"If a browser shows pages at these URLs, give the URLs as seeds of a new crawl."
 	case WarnSearchCutShort:
-		return "These files are saved, but the crawl could not search them to the end, so some of their links were not followed. The files are very large, damaged, or encrypted PDFs. " +
+		return "These files are saved, but the crawl could not search them to the end, so some of their links were not followed. The files are very large, damaged, or encrypted. " +
 			"Open the files, and give the missing links as seeds."
 	case WarnLive:
 		return "These responses are live streams, or did not end, so the crawl saved only a sample of each. " +

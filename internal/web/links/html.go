@@ -232,8 +232,7 @@ func (s *htmlScanner) startTag(at int) int {
 		s.feed.lastTag, s.feed.basedAtLastTag = at-len("<"), s.feed.based
 		return s.feedElement(s.text[at:nameEnd], &t, end)
 	case formatXSLT:
-		s.transformElement(s.text[at:nameEnd], &t, end)
-		return end
+		return s.transformElement(s.text[at:nameEnd], &t, end)
 	case formatXHTML:
 		if local := localName(name); len(local) < len(name) {
 			s.element(local, &t)

@@ -14,6 +14,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/klauspost/compress/flate"
 
@@ -21,8 +22,8 @@ import (
 )
 
 const (
-	// maxUnzippedBytes bounds the text of one file, and so its work to about a second. Each member counts as at least memberBytes.
-	maxUnzippedBytes, memberBytes = 128 << 20, 4 << 10
+	// maxUnzippedBytes bounds the text of one file, and so its work to about a second. Each member, field or URL that is sought counts as markBytes more.
+	maxUnzippedBytes, markBytes = 128 << 20, 1 << 10
 	// officeWindowBytes is how much of a file or a member is in memory. It has room for any reference that is worth decoding.
 	officeWindowBytes = 4 * maxRefBytes
 
@@ -57,13 +58,13 @@ func beginsOfficeFile(start []byte) bool {
 
 func (f *Finder) findInOfficeFile() {
 	f.charset = charset{settled: true}
-	f.doc.Stream(maxPDFBytes, func(content io.Reader) {
-		rest := &io.LimitedReader{R: content, N: maxPDFBytes}
-		file := officeFile{finder: f, in: bufio.NewReaderSize(rest, officeWindowBytes), room: maxUnzippedBytes}
+	var isCompound bool
+	f.readOfficeFile(func(file *officeFile) {
 		switch start, _ := file.in.Peek(len(rtfMagic)); { // A shorter file has no links.
 		case bytes.HasPrefix(start, []byte(zipMagic)):
 			file.searchZip()
 		case bytes.HasPrefix(start, []byte(compoundMagic)):
+			isCompound = true
 			file.searchCompound()
 		case bytes.HasPrefix(start, []byte(rtfMagic)):
 			for file.seek("HYPERLINK") {
@@ -73,9 +74,25 @@ func (f *Finder) findInOfficeFile() {
 				file.skip(len(field))
 			}
 		}
-		f.summary.CutShort = f.summary.CutShort || rest.N == 0
+	})
+	if isCompound { // A file of today's Office is wrapped in the older format if it has a password.
+		f.readOfficeFile(func(file *officeFile) {
+			f.summary.CutShort = file.seek(inUTF16("EncryptedPackage")) || f.summary.CutShort
+		})
+	}
+}
+
+func (f *Finder) readOfficeFile(search func(*officeFile)) {
+	f.doc.Stream(maxPDFBytes, func(content io.Reader) {
+		rest := &io.LimitedReader{R: content, N: maxPDFBytes}
+		file := &officeFile{finder: f, in: bufio.NewReaderSize(rest, officeWindowBytes), room: maxUnzippedBytes}
+		search(file)
+		f.summary.CutShort = f.summary.CutShort || rest.N == 0 || file.room <= 0
 	})
 }
+
+// inUTF16 takes ASCII.
+func inUTF16(text string) string { return strings.Join(strings.Split(text, ""), "\x00") + "\x00" }
 
 // An officeFile is one that is being searched.
 type officeFile struct {
@@ -102,8 +119,11 @@ func (o *officeFile) upTo(mark string) []byte {
 	return window[:len(window)-len(mark)]
 }
 
-// seek goes to the next place of a mark, and reports whether there is one.
+// seek goes to the next place of a mark, and reports whether there is one that may be searched.
 func (o *officeFile) seek(mark string) bool {
+	if o.room -= markBytes; o.room <= 0 {
+		return false
+	}
 	for passed := o.upTo(mark); len(passed) > 0 && o.finder.proceed(len(passed)); passed = o.upTo(mark) {
 		o.skip(len(passed))
 	}
@@ -112,14 +132,14 @@ func (o *officeFile) seek(mark string) bool {
 
 // searchCompound searches a file of Office 97 to 2003. Each of those programs stores the targets of links in UTF-16.
 func (o *officeFile) searchCompound() {
-	for o.seek("h\x00t\x00t\x00p\x00") {
+	for mark := inUTF16("http"); o.seek(mark); {
 		wide, _ := o.in.Peek(maxRefBytes)
 		var url []byte
 		for ; len(wide) > 1 && wide[1] < 0x20 && (wide[1] > 0 || wide[0] > ' ' && wide[0] != '"'); wide = wide[2:] {
 			url = append(url, string(rune(binary.LittleEndian.Uint16(wide)))...)
 			o.skip(2)
 		}
-		if isURLList(url) {
+		if o.room -= costOfMatching * int64(len(url)); isURLList(url) {
 			o.finder.report(url, crawl.HopLink)
 		}
 	}
@@ -136,10 +156,6 @@ func (o *officeFile) searchZip() {
 		start, _ := o.in.Peek(min(number(26), maxTitleBytes))
 		name := string(start)
 		o.skip(number(26) + number(28))
-		if o.room -= memberBytes; o.room <= 0 {
-			o.finder.summary.CutShort = true
-			return
-		}
 		switch isText := hasWord([]byte(path.Ext(name)), ".xml", ".rels", ".xhtml", ".html", ".htm", ".svg"); {
 		case !isText && flags&sizeFollows == 0 && size < maxPDFBytes:
 			for ; size > 0 && o.finder.proceed(officeWindowBytes); size -= min(size, officeWindowBytes) {
@@ -176,13 +192,17 @@ func (o *officeFile) searchMember(name string, text io.Reader) {
 		o.tags = bufio.NewReaderSize(nil, officeWindowBytes)
 	}
 	o.tags.Reset(text)
-	for {
+	for isFirst := true; ; isFirst = false {
 		piece, err := o.tags.ReadSlice('<')
+		if isFirst && !utf8.Valid(piece) { // It is encrypted, as a book's chapters often are, or in UTF-16.
+			o.finder.summary.CutShort = true
+			return
+		}
 		o.searchElement(name, bytes.TrimSuffix(piece, []byte("<")))
 		if o.room -= int64(len(piece) + 8); err == io.EOF { // A tag costs more than its bytes.
 			return
 		} else if err != nil && err != bufio.ErrBufferFull || o.room <= 0 || !o.finder.proceed(len(piece)) {
-			o.finder.summary.CutShort = true // The member is too large, damaged, or encrypted as OpenDocument does it.
+			o.finder.summary.CutShort = true // The member is too large, or damaged.
 			return
 		}
 	}

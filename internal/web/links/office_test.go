@@ -46,7 +46,6 @@ type officeCase struct {
 }
 
 func officeCases(method uint16) []officeCase {
-	wide := func(text string) string { return strings.Join(strings.Split(text, ""), "\x00") + "\x00" }
 	return []officeCase{
 		{"b.epub", "application/epub+zip", zipOf(method, "mimetype", "application/epub+zip", "o/a.png", `<a href="http://a.test/no">`,
 			"o/t/1.xhtml", `<html xmlns="http://www.w3.org/1999/xhtml"><a href="http://a.test/1?a&amp;b">x</a><a href='../2.xhtml#n'/><a href="#n"/><img src='http://a.test/2'/>`), "L/1?a&b L/2"},
@@ -57,7 +56,7 @@ func officeCases(method uint16) []officeCase {
 		{"7", "application/octet-stream", zipOf(method, "[Content_Types].xml", "", "xl/s.xml", `<f>HYPERLINK("http://a.test/1","x")</f><f>HYPERLINK("http://a.test/"&amp;A1)</f>`), "L/1"},
 		{"7", "application/zip", zipOf(method, "mimetype", "x", "content.xml", `<text:a xlink:href="http://a.test/1"/><text:a xlink:href="../b.odt"/><draw:image xlink:href="Pictures/1.png"/>`), "L/1 L/d/b.odt"},
 		{"site.zip", "application/zip", zipOf(method, "index.html", `<a href="http://a.test/no">`), ""},
-		{"m.doc", "", []byte(compoundMagic + "\x00" + wide("http://a.test/1") + "\x00\x00" + wide(`httpd HYPERLINK "http://a.test/2"`)), "L/1 L/2"},
+		{"m.doc", "", []byte(compoundMagic + "\x00" + inUTF16("http://a.test/1") + "\x00\x00" + inUTF16(`httpd HYPERLINK "http://a.test/2"`)), "L/1 L/2"},
 		{"m", "text/rtf", []byte(`{\rtf1{\field{\*\fldinst{HYPERLINK "http://a.test/1"}}{\fldrslt x}}{\*\fldinst HYPERLINK http://a.test/2}}`), "L/1 L/2"},
 	}
 }
@@ -99,6 +98,16 @@ func TestABookThatUnpacksToTooMuchOrIsDamagedSaysSoAndTakesLittleMemory(t *testi
 		runtime.ReadMemStats(&after)
 		if used := after.TotalAlloc - before.TotalAlloc; len(got) == 0 || len(got) > 17 || !summary.CutShort || used > 16<<20 {
 			t.Errorf("%s gives %d links, and takes %d bytes; cut short: %t", name, len(got), used, summary.CutShort)
+		}
+	}
+}
+
+func TestAnEncryptedFileSaysThatItWasNotSearched(t *testing.T) {
+	for name, file := range map[string][]byte{
+		"b.epub": zipOf(zip.Store, "1.xhtml", "\x8f\xc3\x01<\xfe"), "m.docx": []byte(compoundMagic + inUTF16("EncryptedPackage")),
+	} {
+		if _, summary := linksOfFile(name, "", file, atOnce); !summary.CutShort {
+			t.Errorf("%s passes for searched", name)
 		}
 	}
 }

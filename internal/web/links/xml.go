@@ -69,8 +69,8 @@ func (s *htmlScanner) styleInstruction(at int) int {
 func (s *htmlScanner) isTransformed() bool { return s.transform != 0 && !s.feed.open }
 
 // transformElement notes the further sheets of an XSLT sheet, and the embeds that the sheet writes out as they stand.
-// What the sheet computes is left to a browser.
-func (s *htmlScanner) transformElement(name []byte, t *tag, end int) {
+// What the sheet computes is left to a browser. It returns where to go on.
+func (s *htmlScanner) transformElement(name []byte, t *tag, end int) int {
 	written := func(at span) {
 		if !bytes.Contains(at.in(s.text), []byte("{")) {
 			s.add(at, writtenURL)
@@ -84,10 +84,15 @@ func (s *htmlScanner) transformElement(name []byte, t *tag, end int) {
 	case equalFold(name, "link") && relationHop(t.rel.in(s.text), t.kind.in(s.text), t.href.in(s.text)) == crawl.HopEmbed:
 		written(t.href)
 	case equalFold(name, "style") && !t.selfClosing:
-		text, _ := s.elementText(end)
+		text, whole := s.elementText(end)
+		if !whole {
+			return len(s.text)
+		}
 		s.add(text, writtenStyle)
+		return int(text.end)
 	}
 	s.add(t.style, writtenStyle)
+	return end
 }
 
 // followWritten reports what an XSLT sheet writes out. That is relative to the document which the sheet transforms.
