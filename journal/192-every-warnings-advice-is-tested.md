@@ -28,3 +28,6 @@ A `Caller` that was built afresh still had a nil `Call`, which the ledger takes 
 
 ## Tests that were replaced
 None.
+
+## The further steps
+Thirteen further steps of advice had no test at first, and a list in `internal/lint` named them. Each now has a test, and the list is gone. One step was wrong. A seed at the host of a POST has it sent only if that host has the page's own registered domain, and the advice now says so.

@@ -20,4 +20,4 @@ Only members with text are unpacked, up to 128 MiB in all. Each member counts as
 ## Not done
 - An encrypted book, and a file of today's Office with a password, only warn. An older file with a password does not even that.
 - In the older files, a relative link is not found, nor one that is cut by the end of a sector that lies apart from the next.
-- The tests build their files. No file from Word itself was tried.
+- The tests build their files. Files from python-pptx, XlsxWriter, odfpy and EbookLib were tried once, and a sheet of a million cells took 0.35 s. No file from Word itself was tried.
