@@ -17,6 +17,8 @@ Still wrong: Pages that always fail can keep a crawl running for an hour if they
 
 What is left looks just like an outage, to every request that we may make. Only a GET for a saved page could tell some of those cases apart, and the first promise forbids it.
 
+[Making the fresh tests by GET](../experiments/607-test-by-get.patch) where HEAD is refused was tried. It ended the crawl with a broken last page within three minutes. But a chain of ten pages, one of which was down for 90 s, then saved as few as one (`TestAPageOnWhichTheWholeCrawlHangsIsWaitedForLikeASeed`), so it was not kept.
+
 A retry that a site had served nothing had no control either, so each retry of a page that stayed broken took the hour. Its plan now has two pages that the old crawl saved, or else a file, for each of 256 origins.
 
 **Cost.** If a part of a site is down for over a minute, while both of those HEADs are answered, up to 60 of its pages are saved with their errors and a warning. That can hit scripts among static pages. Sites behind caches now get HEADs when pages fail.

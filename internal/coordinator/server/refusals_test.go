@@ -75,7 +75,8 @@ func TestWhatASiteKeepsFromNewcomersIsSaved(t *testing.T) {
 				}
 				switch {
 				case r.URL.Path == "/":
-					fmt.Fprint(w, "<html><a href=/inner>Inner</a><a href=/story>The story</a>")
+					fmt.Fprint(w, "<html><a href=/inner>Inner</a><a href=/story>The story</a><a href=/empty>Nothing</a>")
+				case r.URL.Path == "/empty":
 				case r.URL.Path == "/inner":
 					fmt.Fprint(w, "<html><img src=/picture.png><img src=/missing.png><link rel=preload as=script href=/data.js>")
 				case r.URL.Path == "/missing.png":
