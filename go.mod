@@ -57,7 +57,10 @@ require (
 
 require github.com/mikelolasagasti/xz v1.0.1
 
-require github.com/ulikunitz/xz v0.5.17
+require (
+	github.com/clipperhouse/uax29/v2 v2.7.0
+	github.com/ulikunitz/xz v0.5.17
+)
 
 require (
 	github.com/hhrutter/tiff v1.0.7 // indirect
