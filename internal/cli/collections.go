@@ -28,7 +28,7 @@ func collectionCommand() *cobra.Command {
 		Use: "create NAME", Short: "Make a collection. Its name never changes", Args: cobra.ExactArgs(1),
 		Example: "  fairshare collection create state-news --title 'State news' --metadata subject=Elections",
 	}
-	set := &cobra.Command{Use: "set NAME", Short: "Change a collection's title, access or metadata", Args: cobra.ExactArgs(1)}
+	set := &cobra.Command{Use: "set NAME", Short: "Change a collection's title, access, search or metadata", Args: cobra.ExactArgs(1)}
 	addCollectionFlags(create, &made.CollectionPatch)
 	addCollectionFlags(set, &patch)
 	list := &cobra.Command{Use: "list", Short: "List collections", Args: cobra.NoArgs}
@@ -68,6 +68,8 @@ func addCollectionFlags(cmd *cobra.Command, patch *api.CollectionPatch) {
 	cmd.Flags().Var(optionalString(&patch.Title), "title", "a title for people")
 	cmd.Flags().Var(optionalString(&patch.Access), "access", "private, or unlisted or public, which anyone can read (a new collection's: private)")
 	choices(cmd, "access", api.AccessPrivate, api.AccessUnlisted, api.AccessPublic)
+	cmd.Flags().Var(optionalString(&patch.Search), "search", "whether its pages' text is indexed: auto, which leaves out a crawl of over ten million URLs, always or off (a new collection's: auto)")
+	choices(cmd, "search", api.SearchAuto, api.SearchAlways, api.SearchOff)
 	addMetadataFlag(cmd, &patch.Metadata)
 }
 
@@ -116,6 +118,7 @@ func showCollection(w io.Writer, c api.Collection) {
 		row(w, "title", c.Title)
 	}
 	row(w, "access", c.Access)
+	row(w, "search", c.Search)
 	if c.PublicURL != nil {
 		row(w, "link", *c.PublicURL)
 	}

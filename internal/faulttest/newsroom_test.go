@@ -177,6 +177,7 @@ type newsroom struct {
 
 	slowSeeds   atomic.Bool // each read of a seed list takes two
 	slowCatalog atomic.Bool // so does each read of the catalog
+	farSearch   atomic.Bool // each read of a search index takes 20 ms
 
 	api, public http.Handler
 	token       string
@@ -238,6 +239,8 @@ func (n *newsroom) restart(node string) {
 			return storetest.Fault{Delay: second, Err: ctx.Err()}
 		} else if n.slowCatalog.Load() && call.Op == storetest.Get && strings.HasPrefix(call.Name, "catalog/") {
 			return storetest.Fault{Delay: 2 * second, Err: ctx.Err()}
+		} else if n.farSearch.Load() && call.Op == storetest.Get && strings.HasPrefix(call.Name, "search/") {
+			return storetest.Fault{Delay: 20 * ms, Err: ctx.Err()}
 		} else if n.slowSeeds.Load() && call.Op == storetest.Get && strings.HasPrefix(call.Name, "seeds/") {
 			return storetest.Fault{Delay: 2 * second, Err: ctx.Err()}
 		}

@@ -28,6 +28,7 @@ var layers = []string{
 	"api",
 	"partition ledger",
 	"share gate",
+	"search",
 	"web",
 	"archive",
 	"store",

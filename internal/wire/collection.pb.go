@@ -34,6 +34,7 @@ type CollectionRecord struct {
 	Before          *MemberTotals          `protobuf:"bytes,9,opt,name=before,proto3" json:"before,omitempty"`                                 // meanwhile: what it held when that began
 	Backlog         *Backlog               `protobuf:"bytes,30,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	SignedInBacklog *Backlog               `protobuf:"bytes,31,opt,name=signed_in_backlog,json=signedInBacklog,proto3" json:"signed_in_backlog,omitempty"`
+	Search          string                 `protobuf:"bytes,40,opt,name=search,proto3" json:"search,omitempty"` // as in api.CollectionPatch. Empty means auto
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -143,6 +144,13 @@ func (x *CollectionRecord) GetSignedInBacklog() *Backlog {
 		return x.SignedInBacklog
 	}
 	return nil
+}
+
+func (x *CollectionRecord) GetSearch() string {
+	if x != nil {
+		return x.Search
+	}
+	return ""
 }
 
 // Backlog says where a list of unsaved URLs lies. See package archive/backlogs.
@@ -1088,7 +1096,7 @@ var File_collection_proto protoreflect.FileDescriptor
 const file_collection_proto_rawDesc = "" +
 	"\n" +
 	"\x10collection.proto\x12\tfairshare\x1a\n" +
-	"head.proto\"\xf6\x02\n" +
+	"head.proto\"\x8e\x03\n" +
 	"\x10CollectionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x12\n" +
@@ -1100,7 +1108,8 @@ const file_collection_proto_rawDesc = "" +
 	"\rreindex_below\x18\b \x01(\tR\freindexBelow\x12/\n" +
 	"\x06before\x18\t \x01(\v2\x17.fairshare.MemberTotalsR\x06before\x12,\n" +
 	"\abacklog\x18\x1e \x01(\v2\x12.fairshare.BacklogR\abacklog\x12>\n" +
-	"\x11signed_in_backlog\x18\x1f \x01(\v2\x12.fairshare.BacklogR\x0fsignedInBacklog\"L\n" +
+	"\x11signed_in_backlog\x18\x1f \x01(\v2\x12.fairshare.BacklogR\x0fsignedInBacklog\x12\x16\n" +
+	"\x06search\x18( \x01(\tR\x06search\"L\n" +
 	"\aBacklog\x12\"\n" +
 	"\x04list\x18\x01 \x01(\v2\x0e.fairshare.RefR\x04list\x12\x1d\n" +
 	"\n" +

@@ -7,6 +7,7 @@
 //	standby    keeps copies of other holders' logs, and sends its own
 //	health     notices when the store, the disk, the leader or the web fails
 //	bulkhead   divides the CPU, memory and disk among the crawls
+//	indexer    makes and merges the search indexes of collections
 //	crash      confines a panic to its crawl, and keeps the evidence of a death
 //
 // A [Worker] takes one lease after another. What crawls share, such as slots and memory,
@@ -32,6 +33,7 @@ import (
 	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/worker/health"
 	"github.com/harborlight/fairshare/internal/worker/importer"
+	"github.com/harborlight/fairshare/internal/worker/indexer"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
@@ -221,8 +223,8 @@ func (w *Worker) runSession(ctx context.Context, drain <-chan struct{}) {
 	crawls := w.newCrawls(serving, s, shipper, repacker, reports)
 	w.lender.crawls.Store(crawls)
 
-	var loops sync.WaitGroup
-	defer w.awaitStop(crawls.Wait)
+	var loops, indexing sync.WaitGroup
+	defer w.awaitStop(func() { crawls.Wait(); indexing.Wait() })
 	defer loops.Wait()
 	defer s.End()
 	if w.succession.Note != nil {
@@ -253,6 +255,14 @@ func (w *Worker) runSession(ctx context.Context, drain <-chan struct{}) {
 	for id := int32(0); id < sealers && w.cfg.Cell == nil; id++ {
 		sealer := newSealer(id, s, shipper.Names, w.backgroundStore, w.resources.CPU)
 		loops.Go(func() { sealer.run(serving, reports.lastCPULoad) })
+	}
+	if w.cfg.Cell == nil {
+		indexing.Go(func() {
+			indexer.Run(serving, indexer.Config{
+				Ask: s.AskForSearchJob, CPULoad: reports.lastCPULoad, Store: w.backgroundStore, Archives: w.coordinators.Archive,
+				CPU: w.resources.CPU, Brake: w.resources.Brake, Memory: w.resources.Memory,
+			})
+		})
 	}
 
 	select {

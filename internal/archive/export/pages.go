@@ -4,6 +4,7 @@ package export
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"sync"
 	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
@@ -37,6 +39,8 @@ type Text struct {
 	Of        func(response io.Reader) string
 	Title     func(url string, response io.Reader) string // for an imported revisit
 	Originals func(crawl string) archive.Source           // of revisits
+	// Known, unless it is nil, returns what Of would find for one of a crawl's entries, if that has been stored.
+	Known func(ctx context.Context, crawl string, e *index.Entry) (text string, known bool)
 }
 
 // measurePages keeps the list that a replay tool loads at once to a size that it can load.
@@ -125,9 +129,13 @@ func (p *pageReader) stream(j job, c *chunk, rows []index.Row, send func() bool)
 	var reads errgroup.Group
 	held, heldBytes := j.newHolding(), 0
 	defer held.release()
+	known := j.knownTexts(rows)
 	for i, row := range rows {
 		id, e := j.unshift(index.Decode(row.Value))
-		if !e.IsPage() || e.MIME != "" && !e.IsHTML() && !strings.HasPrefix(strings.ToLower(e.MIME), "text/") {
+		if known[i] != nil {
+			heldBytes += len(*known[i])
+		}
+		if !hasText(&e) || known[i] != nil {
 			continue
 		}
 		places, err := j.placesOf(id, e)
@@ -143,7 +151,7 @@ func (p *pageReader) stream(j job, c *chunk, rows []index.Row, send func() bool)
 			reads.Go(func() error { return p.records.Read(records[i][n], place, 0) })
 		}
 	}
-	if err := reads.Wait(); err != nil {
+	if err := errors.Join(reads.Wait(), held.set(heldBytes)); err != nil {
 		return err
 	}
 	for i, row := range rows {
@@ -157,7 +165,7 @@ func (p *pageReader) stream(j job, c *chunk, rows []index.Row, send func() bool)
 			}
 		}
 		c.data = append(openPage(c.data, &e, true), `, "text": "`...)
-		for text := ""; text != "" || records[i][0] != nil; {
+		for text := *cmp.Or(known[i], new(string)); text != "" || records[i][0] != nil; {
 			err := j.compute(func() {
 				if own, original := records[i][0], records[i][1]; own != nil {
 					text, records[i] = j.textOf(own, original), [2][]byte{}
@@ -171,6 +179,27 @@ func (p *pageReader) stream(j job, c *chunk, rows []index.Row, send func() bool)
 		c.data = closePage(append(c.data, '"'), &e)
 	}
 	return nil
+}
+
+func hasText(e *index.Entry) bool {
+	return e.IsPage() && (e.MIME == "" || e.IsHTML() || strings.HasPrefix(strings.ToLower(e.MIME), "text/"))
+}
+
+// knownTexts returns the stored texts of some rows' pages, and nil for the others. An imported revisit's depends on the other imports.
+func (j job) knownTexts(rows []index.Row) []*string {
+	texts := make([]*string, len(rows))
+	var lookups sync.WaitGroup
+	for i, row := range rows {
+		if id, e := j.unshift(index.Decode(row.Value)); j.crawl.Text.Known != nil && hasText(&e) && e.Kind != index.KindRevisit {
+			lookups.Go(func() {
+				if text, known := j.crawl.Text.Known(j.ctx, id, &e); known {
+					texts[i] = &text
+				}
+			})
+		}
+	}
+	lookups.Wait()
+	return texts
 }
 
 // placesOf returns the record that has a page's head, and that with its body if that is another.

@@ -150,6 +150,16 @@ func (s *Service) Work(ctx context.Context, request *wire.WorkRequest) (*wire.Wo
 	return &wire.WorkReply{Job: l.upkeep.Work(ctx, request)}, nil
 }
 
+// SearchWork implements rpc.LeaderServer.
+func (s *Service) SearchWork(ctx context.Context, request *wire.SearchWorkRequest) (*wire.SearchWorkReply, error) {
+	l, err := s.leaderFor(ctx, request.Lease)
+	if err != nil {
+		return nil, err
+	}
+	job, err := l.upkeep.Search.Work(ctx, request)
+	return orUnavailable(&wire.SearchWorkReply{Job: job}, err)
+}
+
 // RefreshStandings sums up the latest plan and reports, or returns nil unless this coordinator
 // leads. That takes the planner's lock, so other coordinators are given the same result.
 func (s *Service) RefreshStandings() *rpc.StandingsReply {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl/urlwords"
+	"github.com/harborlight/fairshare/internal/search"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -71,18 +72,26 @@ type blockList struct {
 	source  []*wire.Block
 	byStart map[string][]rule
 	lengths []int // of those starts
+
+	forSearch *search.Blocks // nil if there are none
 }
 
 func newBlockList(blocks []*wire.Block) *blockList {
 	l, lengths := &blockList{source: blocks, byStart: map[string][]rule{}}, map[int]bool{}
+	var hosts []string
 	for _, b := range blocks {
 		starts, r := reach(b)
+		host, _, _ := strings.Cut(starts[0], ")")
+		hosts = append(hosts, strings.TrimSuffix(host, ","))
 		r.Period = index.PeriodOf(b.From, b.To)
 		for _, start := range starts {
 			l.byStart[start], lengths[len(start)] = append(l.byStart[start], r), true
 		}
 	}
 	l.lengths = slices.Sorted(maps.Keys(lengths))
+	if len(blocks) > 0 {
+		l.forSearch = search.NewBlocks(hosts, l.names)
+	}
 	return l
 }
 

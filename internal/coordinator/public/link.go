@@ -16,6 +16,7 @@ type view int
 const (
 	front    view = iota // P/
 	lines                // P/cdx
+	hits                 // P/search
 	dates                // P/*/URL, or P/2027*/URL
 	timeMap              // P/timemap/link/URL
 	timeGate             // P/URL
@@ -49,6 +50,8 @@ func parseLink(text string) (l link, err error) {
 	switch path, _, _ := strings.Cut(text, "?"); path {
 	case "":
 		return link{view: front}, nil
+	case "search":
+		return link{view: hits}, nil
 	case "cdx":
 		return link{view: lines}, nil
 	}

@@ -28,6 +28,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/search"
 	"github.com/harborlight/fairshare/internal/sys/lru"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -55,10 +56,11 @@ type Config struct {
 
 // A Server is the http.Handler of the public origin.
 type Server struct {
-	cfg        Config
-	bounds     *bounds
-	index      *archive.Index
-	blockLists *lru.Cache // by tenant
+	cfg    Config
+	bounds *bounds
+	index  *archive.Index
+	engine search.Engine
+	Blocks
 	signedIn   *lru.Cache // by crawl
 	complaints rate.Sometimes
 }
@@ -67,8 +69,8 @@ type Server struct {
 func New(cfg Config) *Server {
 	cfg.Catalog.Store = paidStore{cfg.Catalog.Store}
 	return &Server{
-		cfg: cfg, bounds: newBounds(runtime.GOMAXPROCS(0)), blockLists: lru.New(blockListBytes), signedIn: lru.New(signedInBytes), complaints: rate.Sometimes{Interval: time.Second},
-		index: archive.NewIndex(archive.Share(cfg.Catalog.Store, recordBytes), indexBytes),
+		cfg: cfg, bounds: newBounds(runtime.GOMAXPROCS(0)), Blocks: NewBlocks(cfg.Ledger), signedIn: lru.New(signedInBytes), complaints: rate.Sometimes{Interval: time.Second},
+		index: archive.NewIndex(archive.Share(cfg.Catalog.Store, recordBytes), indexBytes), engine: search.NewEngine(cfg.Catalog.Store),
 	}
 }
 
@@ -120,7 +122,7 @@ func (r *request) route() error {
 	}
 	tenant, name, rest := splitPath(target)
 	l, malformed := parseLink(rest)
-	r.wantsData = l.view == lines
+	r.wantsData = l.view == lines || l.view == hits
 	if err := r.account.enter(r.ctx, placesFor(l, r.URL)); err != nil {
 		wait.Sleep(r.ctx, time.Second) // A refusal is not paid for.
 		return err
@@ -182,6 +184,8 @@ func (r *request) serveView(ctx context.Context, l link) error {
 		return r.showFront(ctx)
 	case lines:
 		return r.serveLines()
+	case hits:
+		return r.serveHits(ctx)
 	case dates:
 		return r.showDates(ctx, l)
 	case timeMap:
@@ -225,12 +229,21 @@ func (r *request) published(ctx context.Context) (*wire.CollectionRecord, error)
 	return c.Record, err
 }
 
-func (s *Server) blocksOf(tenant string) *blockList {
-	blocks := ledger.Ask(s.cfg.Ledger, (*rules.Accounts).Blocks, tenant)
-	list, ok := s.blockLists.Get(tenant).(*blockList)
+// Blocks has each tenant's blocks ready for use, as this coordinator's ledger has them. It is safe for concurrent use.
+type Blocks struct {
+	ledger *ledger.Ledger
+	lists  *lru.Cache // by tenant
+}
+
+// NewBlocks returns Blocks that have read nothing yet.
+func NewBlocks(l *ledger.Ledger) Blocks { return Blocks{l, lru.New(blockListBytes)} }
+
+func (b Blocks) blocksOf(tenant string) *blockList {
+	blocks := ledger.Ask(b.ledger, (*rules.Accounts).Blocks, tenant)
+	list, ok := b.lists.Get(tenant).(*blockList)
 	if !ok || !list.isOf(blocks) {
 		list = newBlockList(blocks)
-		s.blockLists.Put(tenant, list, 300*int64(len(blocks)))
+		b.lists.Put(tenant, list, 300*int64(len(blocks)))
 	}
 	return list
 }

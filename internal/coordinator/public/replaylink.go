@@ -180,6 +180,7 @@ func (r *request) serveReplayLink(secret, rest string) error {
 	if err != nil || r.forViewer && l.view != asServed {
 		return errNoSuchPage
 	}
+	r.wantsData = r.wantsData || l.view == hits
 	return r.serveLink(l)
 }
 

@@ -98,15 +98,19 @@ func (r *request) isListed(c *collection.Capture) (bool, error) {
 	return !blocked, err
 }
 
-// isBlocked finds the original of an imported revisit, if a block may cover that. It is true if it fails.
 func (r *request) isBlocked(blocks *blockList, c *collection.Capture) (bool, error) {
-	if covered := blocks.coversEntry(&c.Entry); covered || c.Kind != index.KindRevisit {
+	return blocks.coversCapture(r.ctx, r.originals, c)
+}
+
+// coversCapture finds the original of an imported revisit, if a block may cover that. It is true if it fails.
+func (l *blockList) coversCapture(ctx context.Context, originals *collection.Originals, c *collection.Capture) (bool, error) {
+	if covered := l.coversEntry(&c.Entry); covered || c.Kind != index.KindRevisit {
 		return covered, nil
-	} else if url, _, _ := c.Referent(); !blocks.names(url) {
+	} else if url, _, _ := c.Referent(); !l.names(url) {
 		return false, nil
 	}
-	original, found, err := r.originals.Of(r.ctx, c)
-	return err != nil || found && blocks.coversEntry(&original.Entry), err
+	original, found, err := originals.Of(ctx, c)
+	return err != nil || found && l.coversEntry(&original.Entry), err
 }
 
 // hasLeft reports whether the collection is known to have a capture no longer.

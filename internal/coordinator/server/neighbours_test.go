@@ -80,7 +80,7 @@ func TestNoRoleOfAnotherTenantFindsOrChangesAnything(t *testing.T) {
 					}
 					path := strings.NewReplacer("{number}", "1", "{filename}", names[folder]+"-00000.warc.gz").Replace(template)
 					path = parameter.ReplaceAllString(path, names[folder]) + "?"
-					for query, value := range map[string]string{"tenant": "library", "url": "http://a.test/"} {
+					for query, value := range map[string]string{"tenant": "library", "url": "http://a.test/", "q": "page"} {
 						if op.takes(query) {
 							path += query + "=" + value + "&"
 						}

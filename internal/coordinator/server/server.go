@@ -30,6 +30,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/coordinator/server/owned"
 	"github.com/harborlight/fairshare/internal/coordinator/server/reading"
+	"github.com/harborlight/fairshare/internal/coordinator/server/searching"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/wait"
@@ -67,6 +68,7 @@ type Server struct {
 	Reading     *reading.Service
 	Collections *collections.Service
 	Admin       *admin.Service
+	Search      *searching.Service
 
 	router httpapi.Config
 }
@@ -99,6 +101,10 @@ func New(cfg Config) *Server {
 		Public: cfg.Public, Secret: cfg.Secret, OperatorToken: cfg.OperatorToken,
 		Owned: finder, AdminRules: adminRules, Limiters: limiters, Crawls: s.Crawls, Archives: s.Reading, Accounts: s.Admin,
 	})
+	s.Search = searching.New(searching.Config{
+		Ledger: cfg.Ledger, Store: cfg.Catalog.Store, Owned: finder, Limiters: limiters, Archives: s.Reading,
+		Links: public.ReplayLinks{Origin: cfg.Public, Secret: cfg.Secret, OperatorToken: cfg.OperatorToken},
+	})
 	s.router = httpapi.Config{
 		Ledger: cfg.Ledger, CheckContact: cfg.CheckContact, Limiters: limiters, Problems: problems, Crawls: s.Crawls,
 		Authenticator: httpapi.Tokens{Ledger: cfg.Ledger, Links: links, OperatorToken: cmp.Or(cfg.OperatorToken, cfg.Secret)},
@@ -114,6 +120,7 @@ func (s *Server) Handler(metrics *prometheus.Registry) http.Handler {
 	s.Crawls.AddRoutes(r)
 	s.Reading.AddRoutes(r)
 	s.Collections.AddRoutes(r)
+	s.Search.AddRoutes(r)
 	s.Admin.AddRoutes(r)
 	r.HandleForOperator("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
 	r.HandleForOperator("GET /debug/pprof/", http.HandlerFunc(pprof.Index))

@@ -32,6 +32,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/fairshare/internal/coordinator/catalog/tree"
+	"github.com/harborlight/fairshare/internal/coordinator/indexing"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/wait"
@@ -104,6 +105,8 @@ const (
 
 // A Keeper does the upkeep of one term.
 type Keeper struct {
+	Search *indexing.Dispatcher
+
 	cfg      Config
 	jobs     *jobs
 	advanced wait.Signal      // a generation has begun
@@ -112,7 +115,8 @@ type Keeper struct {
 
 // New returns a Keeper that is yet to Run.
 func New(cfg Config) *Keeper {
-	return &Keeper{cfg: cfg, jobs: newJobs(cfg), advanced: wait.NewSignal()}
+	search := indexing.New(indexing.Config{Ledger: cfg.Ledger, Term: cfg.Term, Store: cfg.Store, CheckStore: cfg.CheckStore, StoreIsFull: cfg.StoreIsFull, Grace: cfg.Grace, Log: cfg.Log})
+	return &Keeper{Search: search, cfg: cfg, jobs: newJobs(cfg), advanced: wait.NewSignal()}
 }
 
 // Work returns a job for a worker's runner, or nil if none turns up in a few seconds.
@@ -154,6 +158,9 @@ func (k *Keeper) Run(ctx context.Context) error {
 	defer indexer.running.Wait()
 	loops.Go(func() error { return k.repeat(ctx, "merge the indexes of collections", indexInterval, indexer.start) })
 	loops.Go(func() error { return k.repeat(ctx, "delete merged tables", retireInterval, indexer.tables.collect) })
+	defer k.Search.Wait()
+	loops.Go(func() error { return k.repeat(ctx, "plan the search indexes", indexInterval, k.Search.Plan) })
+	loops.Go(func() error { return k.repeat(ctx, "delete parts of search indexes", retireInterval, k.Search.Collect) })
 	watches := newBacklogKeeper(k.cfg, indexer)
 	defer watches.running.Wait()
 	loops.Go(func() error { return k.repeat(ctx, "keep the backlogs of collections", backlogInterval, watches.start) })

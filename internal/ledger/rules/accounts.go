@@ -21,6 +21,7 @@ type Accounts struct {
 	requests   *Requests
 	crawls     *Crawls
 	storage    *Storage
+	segments   *Segments
 	catalog    interface{ isDeleted(t *Tx, id string) bool }
 	queue      interface{ wake() }
 	secrets    interface {
@@ -36,7 +37,7 @@ func (s *Accounts) init(all *State) {
 		tokens:  tokenState{map[string]*wire.TokenRecord{}, map[string]*wire.TokenRecord{}, sortedSets[string]{}},
 
 		footprints: all.footprints, keys: all.keys, requests: all.Requests, catalog: all.Catalog, crawls: all.Crawls,
-		queue: all.Queue, secrets: all.Secrets, storage: all.Storage, workers: all.Workers,
+		queue: all.Queue, secrets: all.Secrets, segments: all.Segments, storage: all.Storage, workers: all.Workers,
 	}
 }
 

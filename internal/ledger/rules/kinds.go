@@ -36,7 +36,7 @@ type kind struct {
 var kinds = byPrefix(slices.Concat(
 	requestKinds, backupKinds, clockKinds,
 	crawlKinds, queueKinds, workerKinds, hostKinds, seedListKinds, scheduleKinds,
-	collectionKinds, catalogKinds, storageKinds, checkKinds,
+	collectionKinds, catalogKinds, storageKinds, checkKinds, segmentKinds,
 	accountKinds, secretKinds, webhookKinds,
 ))
 

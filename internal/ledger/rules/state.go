@@ -53,6 +53,7 @@ type State struct {
 	Catalog     *Catalog
 	Storage     *Storage
 	Checks      *Checks
+	Segments    *Segments
 
 	// The tenants.
 	Accounts *Accounts
@@ -69,7 +70,7 @@ type part interface {
 // Part is the whole State, or a part of it that other packages may ask.
 type Part interface {
 	State | Requests | Backup | Clock | Crawls | Queue | Workers | Hosts | SeedLists | Schedules |
-		Collections | Catalog | Storage | Checks | Accounts | Secrets | Webhooks
+		Collections | Catalog | Storage | Checks | Segments | Accounts | Secrets | Webhooks
 }
 
 // PartOf returns a State's part of a type.
@@ -91,7 +92,7 @@ func NewState(config Config) *State {
 	s.parts = []part{
 		allocate(&s.keys), allocate(&s.footprints), allocate(&s.Requests), allocate(&s.Backup), allocate(&s.Clock),
 		allocate(&s.Crawls), allocate(&s.Queue), allocate(&s.Workers), allocate(&s.Hosts), allocate(&s.SeedLists), allocate(&s.Schedules),
-		allocate(&s.Collections), allocate(&s.Catalog), allocate(&s.Storage), allocate(&s.Checks),
+		allocate(&s.Collections), allocate(&s.Catalog), allocate(&s.Storage), allocate(&s.Checks), allocate(&s.Segments),
 		allocate(&s.Accounts), allocate(&s.Secrets), allocate(&s.Webhooks),
 	}
 	for _, part := range s.parts { // Parts need each other, so all must exist first.

@@ -17,13 +17,13 @@ type Tenant struct {
 	Name            string
 	Record          *wire.TenantRecord
 	Running, Queued int
-	Bytes           int64 // of its archives
+	Bytes           int64 // of its archives and their search indexes
 }
 
 var errNoTenant = fmt.Errorf("tenant %w", ErrNotFound)
 
 func (s *Accounts) describeTenant(name string) Tenant {
-	return Tenant{name, s.tenants[name], s.crawls.count(name, crawl.Running), s.crawls.count(name, crawl.Queued), s.storage.stored[name]}
+	return Tenant{name, s.tenants[name], s.crawls.count(name, crawl.Running), s.crawls.count(name, crawl.Queued), s.storage.stored[name] + s.segments.Bytes(name)}
 }
 
 func isRevoked(tenant *wire.TenantRecord) bool { return tenant != nil && len(tenant.TokenSha256) == 0 }

@@ -1092,7 +1092,7 @@ const file_rpc_services_proto_rawDesc = "" +
 	"\n" +
 	"\x12rpc/services.proto\x12\tfairshare\x1a\x10collection.proto\x1a\n" +
 	"gate.proto\x1a\n" +
-	"head.proto\x1a\rinspect.proto\x1a\fledger.proto\x1a\frender.proto\x1a\vshare.proto\x1a\rstandby.proto\x1a\fupkeep.proto\x1a\vvisit.proto\")\n" +
+	"head.proto\x1a\rinspect.proto\x1a\fledger.proto\x1a\frender.proto\x1a\fsearch.proto\x1a\vshare.proto\x1a\rstandby.proto\x1a\fupkeep.proto\x1a\vvisit.proto\")\n" +
 	"\x11AwaitVisitRequest\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\"\x11\n" +
 	"\x0fAwaitVisitReply\"D\n" +
@@ -1194,14 +1194,16 @@ const file_rpc_services_proto_rawDesc = "" +
 	"\aWitness\x127\n" +
 	"\x05Doubt\x12\x17.fairshare.DoubtRequest\x1a\x15.fairshare.DoubtReply\x12?\n" +
 	"\x05Lease\x12\x1b.fairshare.LeaseLeftRequest\x1a\x19.fairshare.LeaseLeftReply\x12<\n" +
-	"\x06Recall\x12\x18.fairshare.Recollections\x1a\x18.fairshare.Recollections2\xa4\x03\n" +
+	"\x06Recall\x12\x18.fairshare.Recollections\x1a\x18.fairshare.Recollections2\xec\x03\n" +
 	"\x06Leader\x12-\n" +
 	"\x06Report\x12\x10.fairshare.Usage\x1a\x11.fairshare.Grants\x124\n" +
 	"\x04Gate\x12\x16.fairshare.GateRequest\x1a\x14.fairshare.GateReply\x12C\n" +
 	"\tAwaitGate\x12\x1b.fairshare.AwaitGateRequest\x1a\x19.fairshare.AwaitGateReply\x124\n" +
 	"\x04Hold\x12\x16.fairshare.HoldRequest\x1a\x14.fairshare.HoldReply\x12?\n" +
 	"\bAnnounce\x12\x19.fairshare.RendererReport\x1a\x18.fairshare.AnnounceReply\x124\n" +
-	"\x04Work\x12\x16.fairshare.WorkRequest\x1a\x14.fairshare.WorkReply\x12C\n" +
+	"\x04Work\x12\x16.fairshare.WorkRequest\x1a\x14.fairshare.WorkReply\x12F\n" +
+	"\n" +
+	"SearchWork\x12\x1c.fairshare.SearchWorkRequest\x1a\x1a.fairshare.SearchWorkReply\x12C\n" +
 	"\tStandings\x12\x1b.fairshare.StandingsRequest\x1a\x19.fairshare.StandingsReply2\xd5\x02\n" +
 	"\x06Lender\x12@\n" +
 	"\bExchange\x12\x1a.fairshare.ExchangeRequest\x1a\x18.fairshare.ExchangeReply\x12F\n" +
@@ -1275,34 +1277,36 @@ var file_rpc_services_proto_goTypes = []any{
 	(*wire.Usage)(nil),              // 40: fairshare.Usage
 	(*wire.GateRequest)(nil),        // 41: fairshare.GateRequest
 	(*wire.WorkRequest)(nil),        // 42: fairshare.WorkRequest
-	(*wire.ExchangeRequest)(nil),    // 43: fairshare.ExchangeRequest
-	(*wire.CopyRequest)(nil),        // 44: fairshare.CopyRequest
-	(*wire.ReadCopyRequest)(nil),    // 45: fairshare.ReadCopyRequest
-	(*wire.RenderJob)(nil),          // 46: fairshare.RenderJob
-	(*wire.ProfileRequest)(nil),     // 47: fairshare.ProfileRequest
-	(*wire.PreviewRequest)(nil),     // 48: fairshare.PreviewRequest
-	(*wire.RenewReply)(nil),         // 49: fairshare.RenewReply
-	(*wire.BeatReply)(nil),          // 50: fairshare.BeatReply
-	(*wire.LeaveReply)(nil),         // 51: fairshare.LeaveReply
-	(*wire.WatchReply)(nil),         // 52: fairshare.WatchReply
-	(*wire.CommitReply)(nil),        // 53: fairshare.CommitReply
-	(*wire.AccuseReply)(nil),        // 54: fairshare.AccuseReply
-	(*wire.SealReply)(nil),          // 55: fairshare.SealReply
-	(*wire.SettleReply)(nil),        // 56: fairshare.SettleReply
-	(*wire.IdentifyReply)(nil),      // 57: fairshare.IdentifyReply
-	(*wire.HoldReply)(nil),          // 58: fairshare.HoldReply
-	(*wire.AnnounceReply)(nil),      // 59: fairshare.AnnounceReply
-	(*wire.Manifest)(nil),           // 60: fairshare.Manifest
-	(*wire.CollectionManifest)(nil), // 61: fairshare.CollectionManifest
-	(*wire.Grants)(nil),             // 62: fairshare.Grants
-	(*wire.GateReply)(nil),          // 63: fairshare.GateReply
-	(*wire.WorkReply)(nil),          // 64: fairshare.WorkReply
-	(*wire.ExchangeReply)(nil),      // 65: fairshare.ExchangeReply
-	(*wire.CopyReply)(nil),          // 66: fairshare.CopyReply
-	(*wire.ReadCopyReply)(nil),      // 67: fairshare.ReadCopyReply
-	(*wire.RenderReply)(nil),        // 68: fairshare.RenderReply
-	(*wire.ProfileReply)(nil),       // 69: fairshare.ProfileReply
-	(*wire.PreviewReply)(nil),       // 70: fairshare.PreviewReply
+	(*wire.SearchWorkRequest)(nil),  // 43: fairshare.SearchWorkRequest
+	(*wire.ExchangeRequest)(nil),    // 44: fairshare.ExchangeRequest
+	(*wire.CopyRequest)(nil),        // 45: fairshare.CopyRequest
+	(*wire.ReadCopyRequest)(nil),    // 46: fairshare.ReadCopyRequest
+	(*wire.RenderJob)(nil),          // 47: fairshare.RenderJob
+	(*wire.ProfileRequest)(nil),     // 48: fairshare.ProfileRequest
+	(*wire.PreviewRequest)(nil),     // 49: fairshare.PreviewRequest
+	(*wire.RenewReply)(nil),         // 50: fairshare.RenewReply
+	(*wire.BeatReply)(nil),          // 51: fairshare.BeatReply
+	(*wire.LeaveReply)(nil),         // 52: fairshare.LeaveReply
+	(*wire.WatchReply)(nil),         // 53: fairshare.WatchReply
+	(*wire.CommitReply)(nil),        // 54: fairshare.CommitReply
+	(*wire.AccuseReply)(nil),        // 55: fairshare.AccuseReply
+	(*wire.SealReply)(nil),          // 56: fairshare.SealReply
+	(*wire.SettleReply)(nil),        // 57: fairshare.SettleReply
+	(*wire.IdentifyReply)(nil),      // 58: fairshare.IdentifyReply
+	(*wire.HoldReply)(nil),          // 59: fairshare.HoldReply
+	(*wire.AnnounceReply)(nil),      // 60: fairshare.AnnounceReply
+	(*wire.Manifest)(nil),           // 61: fairshare.Manifest
+	(*wire.CollectionManifest)(nil), // 62: fairshare.CollectionManifest
+	(*wire.Grants)(nil),             // 63: fairshare.Grants
+	(*wire.GateReply)(nil),          // 64: fairshare.GateReply
+	(*wire.WorkReply)(nil),          // 65: fairshare.WorkReply
+	(*wire.SearchWorkReply)(nil),    // 66: fairshare.SearchWorkReply
+	(*wire.ExchangeReply)(nil),      // 67: fairshare.ExchangeReply
+	(*wire.CopyReply)(nil),          // 68: fairshare.CopyReply
+	(*wire.ReadCopyReply)(nil),      // 69: fairshare.ReadCopyReply
+	(*wire.RenderReply)(nil),        // 70: fairshare.RenderReply
+	(*wire.ProfileReply)(nil),       // 71: fairshare.ProfileReply
+	(*wire.PreviewReply)(nil),       // 72: fairshare.PreviewReply
 }
 var file_rpc_services_proto_depIdxs = []int32{
 	21, // 0: fairshare.StandingsReply.crawls:type_name -> fairshare.StandingsReply.CrawlsEntry
@@ -1338,52 +1342,54 @@ var file_rpc_services_proto_depIdxs = []int32{
 	36, // 30: fairshare.Leader.Hold:input_type -> fairshare.HoldRequest
 	26, // 31: fairshare.Leader.Announce:input_type -> fairshare.RendererReport
 	42, // 32: fairshare.Leader.Work:input_type -> fairshare.WorkRequest
-	12, // 33: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
-	43, // 34: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
-	0,  // 35: fairshare.Lender.AwaitVisit:input_type -> fairshare.AwaitVisitRequest
-	2,  // 36: fairshare.Lender.AwaitOrders:input_type -> fairshare.AwaitOrdersRequest
-	44, // 37: fairshare.Lender.Copy:input_type -> fairshare.CopyRequest
-	45, // 38: fairshare.Lender.ReadCopy:input_type -> fairshare.ReadCopyRequest
-	46, // 39: fairshare.Renderer.Render:input_type -> fairshare.RenderJob
-	47, // 40: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
-	48, // 41: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
-	19, // 42: fairshare.Courier.Relay:input_type -> fairshare.RelayRequest
-	49, // 43: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
-	50, // 44: fairshare.Ledger.Beat:output_type -> fairshare.BeatReply
-	18, // 45: fairshare.Ledger.Quiet:output_type -> fairshare.QuietReply
-	51, // 46: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
-	52, // 47: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
-	53, // 48: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
-	54, // 49: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
-	55, // 50: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
-	56, // 51: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
-	57, // 52: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
-	58, // 53: fairshare.Ledger.Hold:output_type -> fairshare.HoldReply
-	59, // 54: fairshare.Ledger.Announce:output_type -> fairshare.AnnounceReply
-	60, // 55: fairshare.Ledger.Locate:output_type -> fairshare.Manifest
-	61, // 56: fairshare.Ledger.LocateCollection:output_type -> fairshare.CollectionManifest
-	11, // 57: fairshare.Ledger.Collect:output_type -> fairshare.CollectReply
-	7,  // 58: fairshare.Witness.Doubt:output_type -> fairshare.DoubtReply
-	9,  // 59: fairshare.Witness.Lease:output_type -> fairshare.LeaseLeftReply
-	39, // 60: fairshare.Witness.Recall:output_type -> fairshare.Recollections
-	62, // 61: fairshare.Leader.Report:output_type -> fairshare.Grants
-	63, // 62: fairshare.Leader.Gate:output_type -> fairshare.GateReply
-	5,  // 63: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
-	58, // 64: fairshare.Leader.Hold:output_type -> fairshare.HoldReply
-	59, // 65: fairshare.Leader.Announce:output_type -> fairshare.AnnounceReply
-	64, // 66: fairshare.Leader.Work:output_type -> fairshare.WorkReply
-	13, // 67: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
-	65, // 68: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
-	1,  // 69: fairshare.Lender.AwaitVisit:output_type -> fairshare.AwaitVisitReply
-	3,  // 70: fairshare.Lender.AwaitOrders:output_type -> fairshare.AwaitOrdersReply
-	66, // 71: fairshare.Lender.Copy:output_type -> fairshare.CopyReply
-	67, // 72: fairshare.Lender.ReadCopy:output_type -> fairshare.ReadCopyReply
-	68, // 73: fairshare.Renderer.Render:output_type -> fairshare.RenderReply
-	69, // 74: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
-	70, // 75: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
-	20, // 76: fairshare.Courier.Relay:output_type -> fairshare.RelayReply
-	43, // [43:77] is the sub-list for method output_type
-	9,  // [9:43] is the sub-list for method input_type
+	43, // 33: fairshare.Leader.SearchWork:input_type -> fairshare.SearchWorkRequest
+	12, // 34: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
+	44, // 35: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
+	0,  // 36: fairshare.Lender.AwaitVisit:input_type -> fairshare.AwaitVisitRequest
+	2,  // 37: fairshare.Lender.AwaitOrders:input_type -> fairshare.AwaitOrdersRequest
+	45, // 38: fairshare.Lender.Copy:input_type -> fairshare.CopyRequest
+	46, // 39: fairshare.Lender.ReadCopy:input_type -> fairshare.ReadCopyRequest
+	47, // 40: fairshare.Renderer.Render:input_type -> fairshare.RenderJob
+	48, // 41: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
+	49, // 42: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
+	19, // 43: fairshare.Courier.Relay:input_type -> fairshare.RelayRequest
+	50, // 44: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
+	51, // 45: fairshare.Ledger.Beat:output_type -> fairshare.BeatReply
+	18, // 46: fairshare.Ledger.Quiet:output_type -> fairshare.QuietReply
+	52, // 47: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
+	53, // 48: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
+	54, // 49: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
+	55, // 50: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
+	56, // 51: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
+	57, // 52: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
+	58, // 53: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
+	59, // 54: fairshare.Ledger.Hold:output_type -> fairshare.HoldReply
+	60, // 55: fairshare.Ledger.Announce:output_type -> fairshare.AnnounceReply
+	61, // 56: fairshare.Ledger.Locate:output_type -> fairshare.Manifest
+	62, // 57: fairshare.Ledger.LocateCollection:output_type -> fairshare.CollectionManifest
+	11, // 58: fairshare.Ledger.Collect:output_type -> fairshare.CollectReply
+	7,  // 59: fairshare.Witness.Doubt:output_type -> fairshare.DoubtReply
+	9,  // 60: fairshare.Witness.Lease:output_type -> fairshare.LeaseLeftReply
+	39, // 61: fairshare.Witness.Recall:output_type -> fairshare.Recollections
+	63, // 62: fairshare.Leader.Report:output_type -> fairshare.Grants
+	64, // 63: fairshare.Leader.Gate:output_type -> fairshare.GateReply
+	5,  // 64: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
+	59, // 65: fairshare.Leader.Hold:output_type -> fairshare.HoldReply
+	60, // 66: fairshare.Leader.Announce:output_type -> fairshare.AnnounceReply
+	65, // 67: fairshare.Leader.Work:output_type -> fairshare.WorkReply
+	66, // 68: fairshare.Leader.SearchWork:output_type -> fairshare.SearchWorkReply
+	13, // 69: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
+	67, // 70: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
+	1,  // 71: fairshare.Lender.AwaitVisit:output_type -> fairshare.AwaitVisitReply
+	3,  // 72: fairshare.Lender.AwaitOrders:output_type -> fairshare.AwaitOrdersReply
+	68, // 73: fairshare.Lender.Copy:output_type -> fairshare.CopyReply
+	69, // 74: fairshare.Lender.ReadCopy:output_type -> fairshare.ReadCopyReply
+	70, // 75: fairshare.Renderer.Render:output_type -> fairshare.RenderReply
+	71, // 76: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
+	72, // 77: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
+	20, // 78: fairshare.Courier.Relay:output_type -> fairshare.RelayReply
+	44, // [44:79] is the sub-list for method output_type
+	9,  // [9:44] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
 	9,  // [9:9] is the sub-list for extension extendee
 	0,  // [0:9] is the sub-list for field type_name

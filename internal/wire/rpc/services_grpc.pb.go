@@ -854,13 +854,14 @@ var Witness_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	Leader_Report_FullMethodName    = "/fairshare.Leader/Report"
-	Leader_Gate_FullMethodName      = "/fairshare.Leader/Gate"
-	Leader_AwaitGate_FullMethodName = "/fairshare.Leader/AwaitGate"
-	Leader_Hold_FullMethodName      = "/fairshare.Leader/Hold"
-	Leader_Announce_FullMethodName  = "/fairshare.Leader/Announce"
-	Leader_Work_FullMethodName      = "/fairshare.Leader/Work"
-	Leader_Standings_FullMethodName = "/fairshare.Leader/Standings"
+	Leader_Report_FullMethodName     = "/fairshare.Leader/Report"
+	Leader_Gate_FullMethodName       = "/fairshare.Leader/Gate"
+	Leader_AwaitGate_FullMethodName  = "/fairshare.Leader/AwaitGate"
+	Leader_Hold_FullMethodName       = "/fairshare.Leader/Hold"
+	Leader_Announce_FullMethodName   = "/fairshare.Leader/Announce"
+	Leader_Work_FullMethodName       = "/fairshare.Leader/Work"
+	Leader_SearchWork_FullMethodName = "/fairshare.Leader/SearchWork"
+	Leader_Standings_FullMethodName  = "/fairshare.Leader/Standings"
 )
 
 // LeaderClient is the client API for Leader service.
@@ -877,6 +878,7 @@ type LeaderClient interface {
 	Hold(ctx context.Context, in *wire.HoldRequest, opts ...grpc.CallOption) (*wire.HoldReply, error)
 	Announce(ctx context.Context, in *wire.RendererReport, opts ...grpc.CallOption) (*wire.AnnounceReply, error)
 	Work(ctx context.Context, in *wire.WorkRequest, opts ...grpc.CallOption) (*wire.WorkReply, error)
+	SearchWork(ctx context.Context, in *wire.SearchWorkRequest, opts ...grpc.CallOption) (*wire.SearchWorkReply, error)
 	// Standings is for the other coordinators, which ask about once a second.
 	Standings(ctx context.Context, in *StandingsRequest, opts ...grpc.CallOption) (*StandingsReply, error)
 }
@@ -949,6 +951,16 @@ func (c *leaderClient) Work(ctx context.Context, in *wire.WorkRequest, opts ...g
 	return out, nil
 }
 
+func (c *leaderClient) SearchWork(ctx context.Context, in *wire.SearchWorkRequest, opts ...grpc.CallOption) (*wire.SearchWorkReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.SearchWorkReply)
+	err := c.cc.Invoke(ctx, Leader_SearchWork_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *leaderClient) Standings(ctx context.Context, in *StandingsRequest, opts ...grpc.CallOption) (*StandingsReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(StandingsReply)
@@ -973,6 +985,7 @@ type LeaderServer interface {
 	Hold(context.Context, *wire.HoldRequest) (*wire.HoldReply, error)
 	Announce(context.Context, *wire.RendererReport) (*wire.AnnounceReply, error)
 	Work(context.Context, *wire.WorkRequest) (*wire.WorkReply, error)
+	SearchWork(context.Context, *wire.SearchWorkRequest) (*wire.SearchWorkReply, error)
 	// Standings is for the other coordinators, which ask about once a second.
 	Standings(context.Context, *StandingsRequest) (*StandingsReply, error)
 }
@@ -1001,6 +1014,9 @@ func (UnimplementedLeaderServer) Announce(context.Context, *wire.RendererReport)
 }
 func (UnimplementedLeaderServer) Work(context.Context, *wire.WorkRequest) (*wire.WorkReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Work not implemented")
+}
+func (UnimplementedLeaderServer) SearchWork(context.Context, *wire.SearchWorkRequest) (*wire.SearchWorkReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method SearchWork not implemented")
 }
 func (UnimplementedLeaderServer) Standings(context.Context, *StandingsRequest) (*StandingsReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Standings not implemented")
@@ -1133,6 +1149,24 @@ func _Leader_Work_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Leader_SearchWork_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.SearchWorkRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LeaderServer).SearchWork(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Leader_SearchWork_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LeaderServer).SearchWork(ctx, req.(*wire.SearchWorkRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Leader_Standings_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(StandingsRequest)
 	if err := dec(in); err != nil {
@@ -1181,6 +1215,10 @@ var Leader_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Work",
 			Handler:    _Leader_Work_Handler,
+		},
+		{
+			MethodName: "SearchWork",
+			Handler:    _Leader_SearchWork_Handler,
 		},
 		{
 			MethodName: "Standings",

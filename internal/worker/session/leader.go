@@ -114,6 +114,13 @@ func (s *Session) Report(usage *wire.Usage) *wire.Grants {
 	return grants
 }
 
+// AskForSearchJob waits some seconds for the leader to have work on a search index. The job is nil if it has none.
+func (s *Session) AskForSearchJob(request *wire.SearchWorkRequest) (*wire.SearchJob, error) {
+	request.Lease = s.lease
+	reply, err := callLeader(s.leader.term(), timing.LongPollTimeout, rpc.LeaderClient.SearchWork, request)
+	return reply.GetJob(), err
+}
+
 // AskForJob waits some seconds for the leader to have output that needs sealing. The job is nil if it has none.
 func (s *Session) AskForJob(request *wire.WorkRequest) (*wire.Job, error) {
 	request.Lease = s.lease

@@ -24,7 +24,7 @@ func (s *Service) addCollectionRoutes(r *httpapi.Router) {
 		Shows:   httpapi.ShowsTopic(rules.TopicCollections),
 		Summary: "Get a collection, and how much it holds"}, s.getCollection)
 	httpapi.Add(r, httpapi.Route{ID: "update-collection", Access: httpapi.Curator, Method: http.MethodPatch, Path: "/v1/collections/{name}", Key: httpapi.KeptByHandler,
-		Summary: "Change a collection's title, access or metadata"}, s.updateCollection)
+		Summary: "Change a collection's title, access, search or metadata"}, s.updateCollection)
 	httpapi.Add(r, httpapi.Route{ID: "delete-collection", Access: httpapi.Admin, Method: http.MethodDelete, Path: "/v1/collections/{name}",
 		Summary: "Delete a collection. Its crawls stay, in no collection",
 		Details: "It is refused with 409 while a schedule names it."}, s.deleteCollection)
@@ -36,7 +36,7 @@ func (s *Service) describeCollection(c ledger.Collection, err error) (api.Collec
 	}
 	r := c.Record
 	shown := api.Collection{
-		Name: r.Name, Tenant: r.Tenant, Title: r.Title, Access: r.Access, Metadata: crawl.Metadata{}, CreatedAt: httpapi.TimeOf(r.Created),
+		Name: r.Name, Tenant: r.Tenant, Title: r.Title, Access: r.Access, Search: cmp.Or(r.Search, api.SearchAuto), Metadata: crawl.Metadata{}, CreatedAt: httpapi.TimeOf(r.Created),
 		Crawls: c.Crawls, Bytes: c.Bytes, First: httpapi.OptionalTime(c.First), Last: httpapi.OptionalTime(c.Last),
 	}
 	if r.Access != api.AccessPrivate {
@@ -64,6 +64,7 @@ func patchCollection(caller httpapi.Caller, record *wire.CollectionRecord, patch
 		return err
 	}
 	record.Title, record.Access = *cmp.Or(patch.Title, &record.Title), *cmp.Or(patch.Access, &record.Access)
+	record.Search = *cmp.Or(patch.Search, &record.Search)
 	if patch.Metadata != nil {
 		record.Metadata, err = json.Marshal(patch.Metadata)
 	}

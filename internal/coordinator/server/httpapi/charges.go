@@ -41,3 +41,8 @@ func (ls *Limiters) RunCharged(ctx context.Context, caller Caller, kind CallKind
 	limiter.charge(int(time.Since(began) / timePerCall))
 	return err
 }
+
+// ChargeTime makes a tenant pay for some work of a kind of call. Its next calls wait for that.
+func (ls *Limiters) ChargeTime(tenant string, kind CallKind, work time.Duration) {
+	ls.Charge(tenant, kind, int(work/timePerCall))
+}

@@ -26,6 +26,7 @@ const (
 	Uploads
 	archives // uploads of files to import
 	previews
+	Searches
 	links        // downloads by a link, which may have leaked
 	largeBodies  // not calls, but their bodies, while those are in memory
 	decodings    // and while they are decoded
@@ -46,6 +47,8 @@ func (rt Route) kind() CallKind {
 		return archives
 	case rt.Upload != nil, rt.Work == IndexScan:
 		return Uploads
+	case rt.Work == Search:
+		return Searches
 	case rt.Work == Preview:
 		return previews
 	case rt.Method == http.MethodGet:
@@ -83,6 +86,8 @@ func (k CallKind) bounds() bounds {
 		return bounds{perSecond: 500, burst: 5000}
 	case allStrangers, probes:
 		return bounds{perSecond: 2000, burst: 20_000}
+	case Searches: // half a core. Each may hold 100 bytes for every hit
+		return bounds{running: 4, perSecond: 2500, burst: 50_000}
 	case previews:
 		return bounds{running: 1, perSecond: 2, burst: 20}
 	default:

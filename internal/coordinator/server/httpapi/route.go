@@ -47,6 +47,8 @@ const (
 	IndexScan
 	// FileUpload is for a call whose Upload may have gigabytes.
 	FileUpload
+	// Search is for a call that looks for words in whole collections. Its handler charges for the work.
+	Search
 )
 
 // A KeyKeeper says who remembers the Idempotency-Key of a change, so that a repeat of the call changes nothing.

@@ -20,7 +20,6 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/export"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
-	"github.com/harborlight/fairshare/internal/web/pagetext"
 )
 
 // summaryWait is how long a poll waits for an archive from an older release to be
@@ -143,7 +142,9 @@ func (s *Service) downloadOutput(ctx context.Context, caller httpapi.Caller, o o
 	}
 	c.Retried = in.Retried
 	if o.format == export.FormatText || o.format == export.FormatWACZ && in.Text {
-		c.Text = &export.Text{Of: pagetext.Of, Title: pagetext.Title, Originals: s.originalsOf(c.Tenant)}
+		if c.Text, err = s.textOf(ctx, caller, in.ID); err != nil {
+			return nil, err
+		}
 	}
 	out, err := s.openOutput(ctx, c, o.format, in)
 	// Whoever wants all of a large output gets it at once, without being told its length.

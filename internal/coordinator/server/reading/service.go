@@ -4,6 +4,7 @@ package reading
 import (
 	"log/slog"
 
+	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/export"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
@@ -30,11 +31,14 @@ type Config struct {
 // a file that is made from an archive, such as a WACZ or a report. A download that breaks never looks whole:
 // the client gets a problem document or a transport error.
 //
-// A Service keeps no state, and is safe for concurrent use.
-type Service struct{ cfg Config }
+// A Service keeps no state but a cache, and is safe for concurrent use.
+type Service struct {
+	cfg   Config
+	texts *archive.Index // reads search indexes, whose blocks must not push those of archives out of the exporter's cache
+}
 
 // New returns a Service.
-func New(cfg Config) *Service { return &Service{cfg} }
+func New(cfg Config) *Service { return &Service{cfg, archive.NewIndex(cfg.Store, textCacheBytes)} }
 
 // AddRoutes has a router serve this package's part of the API.
 func (s *Service) AddRoutes(r *httpapi.Router) {

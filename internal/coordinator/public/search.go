@@ -1,0 +1,113 @@
+package public
+
+// This file lets searches see a collection as replay does, for readers and for the API.
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/url"
+	"slices"
+	"strconv"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/archive/collection"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/search"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// SignedIn returns a collection as a replay link shows it to a user who is signed in: with its withheld crawls, and
+// without what is blocked. The collection must just have been read from the ledger.
+func (b Blocks) SignedIn(ctx context.Context, c *wire.CollectionRecord, captures *collection.Reader) search.Collection {
+	blocks, originals := b.blocksOf(c.Tenant), captures.Originals(nil)
+	return b.searchable(c, captures, search.Viewer{
+		Shows: func(c *collection.Capture) (bool, error) {
+			blocked, err := blocks.coversCapture(ctx, originals, c)
+			return !blocked, err
+		},
+		ShowsCrawl: func(*collection.Capture) (bool, error) { return true, nil },
+		Blocks:     blocks.forSearch,
+	})
+}
+
+func (b Blocks) searchable(c *wire.CollectionRecord, captures *collection.Reader, viewer search.Viewer) search.Collection {
+	return search.Collection{Record: c, Captures: captures, Viewer: viewer, Segments: func(ctx context.Context, damaged string) ([]*wire.Segment, error) {
+		if ledger.View(b.ledger, func(s *rules.State) bool { return s.Segments.Has(c.Id, damaged) }) {
+			if err := ledger.DropSegment(ctx, b.ledger, c.Id, damaged); err != nil {
+				return nil, err
+			}
+		}
+		segments := ledger.Ask(b.ledger, (*rules.Segments).Of, c.Id)
+		return slices.DeleteFunc(segments, func(s *wire.Segment) bool { return s.Name == damaged }), nil
+	}}
+}
+
+// ResultsOf returns what a search has found as the API has it. Each link begins with what home returns for its hit, unless that is empty.
+func ResultsOf(found search.Results, home func(search.Hit) string) api.SearchResults {
+	results := api.SearchResults{Total: found.Total, UnindexedCrawls: len(found.Unindexed), Hits: make([]api.Hit, len(found.Hits))}
+	if found.Next != "" {
+		results.Next = &found.Next
+	}
+	for i, h := range found.Hits {
+		results.Hits[i] = api.Hit{
+			URL: h.URL, Title: h.Title, Snippet: h.Snippet, Marks: append([][2]int{}, h.Marks...), Type: h.Type, First: h.First, Last: h.Last, Collection: h.In.Name,
+		}
+		if start := home(h); start != "" {
+			results.Hits[i].Link = start + "/" + h.ExactTimestamp() + "/" + inLink(h.ReplayURL())
+		}
+	}
+	return results
+}
+
+// searchOf takes the parameters of api.SearchQuery.
+func searchOf(asked url.Values) (search.Request, error) {
+	params := search.Params{
+		Words: asked.Get("q"), Site: asked.Get("site"), From: asked.Get("from"), To: asked.Get("to"),
+		Type: asked.Get("type"), Sort: asked.Get("sort"), Limit: api.DefaultHits, Cursor: asked.Get("cursor"),
+	}
+	for name, values := range asked {
+		if !slices.Contains([]string{"q", "site", "from", "to", "type", "sort", "limit", "cursor"}, name) || len(values) > 1 || len(values[0]) > mostParameterBytes {
+			return search.Request{}, badRequest(fmt.Sprintf("A search does not take %.40s=%.40s.", name, values[len(values)-1]))
+		}
+	}
+	if asked.Get("limit") != "" {
+		if params.Limit, _ = strconv.Atoi(asked.Get("limit")); params.Limit < 1 || params.Limit > api.MostHits {
+			return search.Request{}, badRequest(fmt.Sprintf("The limit must be from 1 to %d.", api.MostHits))
+		}
+	}
+	request, err := params.Request()
+	if wrong, ok := errors.AsType[*search.ParamError](err); ok {
+		err = badRequest(wrong.Error() + ".")
+	}
+	return request, err
+}
+
+// mostParameterBytes has room for the longest that the API takes.
+const mostParameterBytes = 4000
+
+// search finds what the request's parameters ask for, among the captures that its lists would have.
+func (r *request) search(ctx context.Context) (api.SearchResults, error) {
+	request, err := searchOf(r.URL.Query())
+	if err != nil {
+		return api.SearchResults{}, err
+	}
+	c := r.searchable(r.collection, r.captures, search.Viewer{Shows: r.isListed, ShowsCrawl: r.exists, Blocks: r.blocks.forSearch})
+	found, err := r.engine.Search(ctx, []search.Collection{c}, request, r.account.pay)
+	if err != nil {
+		return api.SearchResults{}, err
+	}
+	return ResultsOf(found, func(search.Hit) string { return r.home() }), nil
+}
+
+func (r *request) serveHits(ctx context.Context) error {
+	results, err := r.search(ctx)
+	if err != nil {
+		return err
+	}
+	r.reply.Header().Set("Content-Type", "application/json")
+	r.reply.Header().Set("X-Content-Type-Options", "nosniff")
+	return json.NewEncoder(r.reply).Encode(results)
+}

@@ -1,0 +1,148 @@
+// Package searching finds the pages of a caller's collections by their words.
+package searching
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/archive/collection"
+	"github.com/harborlight/fairshare/internal/coordinator/public"
+	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
+	"github.com/harborlight/fairshare/internal/coordinator/server/owned"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/search"
+	"github.com/harborlight/fairshare/internal/search/segment"
+	"github.com/harborlight/fairshare/internal/store"
+)
+
+// mostCollections is as many as one tenant can have.
+const mostCollections = 1000
+
+// Config is all that a Service needs.
+type Config struct {
+	Ledger *ledger.Ledger
+	Store  store.Store
+	Links  public.ReplayLinks
+
+	Owned    owned.Finder
+	Limiters *httpapi.Limiters
+	Archives interface {
+		Captures(ledger.Collection) *collection.Reader
+	}
+}
+
+// A Service searches collections for their owners. It finds just what a replay link shows a user who is signed in.
+// It is safe for concurrent use.
+type Service struct {
+	cfg    Config
+	engine search.Engine
+	blocks public.Blocks
+}
+
+// New returns a Service.
+func New(cfg Config) *Service {
+	return &Service{cfg, search.NewEngine(cfg.Store), public.NewBlocks(cfg.Ledger)}
+}
+
+// AddRoutes has a router serve this package's part of the API.
+func (s *Service) AddRoutes(r *httpapi.Router) {
+	const details = "A hit is one version of a page's text. Blocked captures are left out. Withheld crawls are not."
+	shows := httpapi.ShowsTopic(rules.TopicCollections, rules.TopicPublic)
+	httpapi.Add(r, httpapi.Route{ID: "search-collection", Access: httpapi.Reader, Method: http.MethodGet, Path: "/v1/collections/{name}/search",
+		Shows: shows, Work: httpapi.Search, Details: details,
+		Summary: "Find words in the pages and PDFs of a collection's ended crawls"}, s.searchCollection)
+	httpapi.Add(r, httpapi.Route{ID: "search", Access: httpapi.Reader, Method: http.MethodGet, Path: "/v1/search",
+		Shows: shows, Work: httpapi.Search, Details: details + " A crawl that is in no collection is not searched.",
+		Summary: "Find words in all of a tenant's collections"}, s.searchAll)
+}
+
+type collectionInput struct {
+	httpapi.CollectionPath
+	api.SearchQuery
+}
+
+func (s *Service) searchCollection(ctx context.Context, caller httpapi.Caller, in *collectionInput) (*httpapi.Reply[api.SearchResults], error) {
+	c, err := s.cfg.Owned.Collection(ctx, caller, in.CollectionPath)
+	if err != nil {
+		return nil, err
+	}
+	return httpapi.ReplyWith(s.search(ctx, caller, []ledger.Collection{c}, in.SearchQuery))
+}
+
+type allInput struct {
+	Tenant string `query:"tenant" doc:"For the operator: only this tenant's collections."`
+	api.SearchQuery
+}
+
+func (s *Service) searchAll(ctx context.Context, caller httpapi.Caller, in *allInput) (*httpapi.Reply[api.SearchResults], error) {
+	all, err := ledger.Read(ctx, s.cfg.Ledger, caller.Consistency, func(state *rules.State) ([]ledger.Collection, error) {
+		return state.Collections.List(caller.ListsFor(in.Tenant), "", 2*mostCollections), nil
+	})
+	if err != nil {
+		return nil, err
+	} else if len(all) == 2*mostCollections {
+		return nil, httpapi.Invalid("query.tenant", "the cluster has too many collections to search at once; name a tenant")
+	}
+	return httpapi.ReplyWith(s.search(ctx, caller, all, in.SearchQuery))
+}
+
+func (s *Service) search(ctx context.Context, caller httpapi.Caller, among []ledger.Collection, query api.SearchQuery) (api.SearchResults, error) {
+	request, err := search.Params(query).Request()
+	if wrong, ok := errors.AsType[*search.ParamError](err); ok {
+		return api.SearchResults{}, httpapi.Invalid("query."+wrong.Name, "%s", wrong.Message)
+	}
+	var collections []search.Collection
+	for _, c := range among {
+		collections = append(collections, s.blocks.SignedIn(ctx, c.Record, s.cfg.Archives.Captures(c)))
+	}
+	var owed atomic.Int64
+	found, err := s.engine.Search(ctx, collections, request, func(ctx context.Context, cost time.Duration) error {
+		owed.Add(int64(cost))
+		return ctx.Err()
+	})
+	s.cfg.Limiters.Charge(caller.Tenant, httpapi.Searches, httpapi.CallsPerLookup*len(among))
+	s.cfg.Limiters.ChargeTime(caller.Tenant, httpapi.Searches, time.Duration(owed.Load()))
+	if _, isDamaged := errors.AsType[*segment.Damaged](err); isDamaged || errors.Is(err, search.ErrChanged) {
+		return api.SearchResults{}, fmt.Errorf("%w: %v", httpapi.ErrUnavailable, err)
+	} else if err != nil {
+		return api.SearchResults{}, err
+	}
+	results := public.ResultsOf(found, func(h search.Hit) string { return s.homeOf(caller, h) })
+	for i, h := range found.Hits {
+		results.Hits[i].Crawl = h.Crawl
+	}
+	results.IndexingStopped = s.whyStopped(found.Unindexed)
+	return results, nil
+}
+
+// homeOf returns the collection's public address if anybody may see a hit there, and otherwise a replay link.
+func (s *Service) homeOf(caller httpapi.Caller, h search.Hit) string {
+	isWithheld := (h.Secret || weburl.Userinfo(h.URL) != "") && !ledger.Ask(s.cfg.Ledger, (*rules.Accounts).IsReleased, h.Crawl)
+	if h.In.Access != api.AccessPrivate && !isWithheld {
+		return s.cfg.Links.Origin.URL(h.In.Tenant, h.In.Name)
+	}
+	link, _ := s.cfg.Links.Make(h.In, caller.Token, caller.LinkExpiry(httpapi.ReplayLife))
+	return link
+}
+
+// whyStopped says why the first of some crawls that will stay unindexed does, if any will.
+func (s *Service) whyStopped(unindexed []search.UnindexedCrawl) string {
+	for _, c := range unindexed {
+		switch {
+		case c.In.Search == api.SearchOff:
+			return fmt.Sprintf("search is off for the collection %s; set its search to auto", c.In.Name)
+		case ledger.Ask(s.cfg.Ledger, (*rules.Segments).IsFull, c.In.Tenant):
+			return "the tenant is near its max_bytes, and the search index gives way to its crawls; delete some crawls, or have max_bytes raised"
+		case c.Urls > segment.MostURLs && c.In.Search != api.SearchAlways:
+			return fmt.Sprintf("crawl %s has over ten million URLs; to index it, set the search of the collection %s to always", c.Crawl, c.In.Name)
+		}
+	}
+	return ""
+}
