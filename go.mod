@@ -58,9 +58,14 @@ require (
 require github.com/mikelolasagasti/xz v1.0.1
 
 require (
+	github.com/andybalholm/cascadia v1.3.6
 	github.com/clipperhouse/uax29/v2 v2.7.0
+	github.com/klippa-app/go-pdfium v1.21.6
+	github.com/tetratelabs/wazero v1.12.0
 	github.com/ulikunitz/xz v0.5.17
 )
+
+require github.com/jolestar/go-commons-pool/v2 v2.1.2 // indirect
 
 require (
 	github.com/hhrutter/tiff v1.0.7 // indirect

@@ -76,6 +76,8 @@ type htmlScanner struct {
 	follow func(ref)  // if set, it takes the refs as they are found
 	reader TextReader // if set, it is given the text
 
+	shownText *shownText // if set, it collects what a reader sees
+
 	refs    []ref  // or else the first maxRefs are kept
 	base    span   // of the first base element that has an href
 	charset string // as first declared
@@ -113,6 +115,7 @@ func (s *htmlScanner) needsBrowser() bool {
 // show counts text that lies between tags.
 func (s *htmlScanner) show(text []byte) {
 	s.read(text)
+	s.shownText.take(text)
 	before := s.shown
 	for i := 0; i < len(text) && s.shown < littleText && !s.inNoscript; i++ {
 		if !isSpace(text[i]) {
@@ -167,12 +170,14 @@ func (s *htmlScanner) markup(at int) int {
 	case s.foreign > 0 && bytes.HasPrefix(rest, []byte("![CDATA[")):
 		end := s.after(at, "]]>")
 		s.read(s.text[at:end])
+		s.shownText.add(bytes.TrimSuffix(s.text[at+len("![CDATA["):end], []byte("]]>")))
 		return end
 	case s.isXML() && !s.hasRoot && isTagName(rest, "?xml-stylesheet"):
 		return s.styleInstruction(at + len("?xml-stylesheet"))
 	case rest[0] == '!' || rest[0] == '?' || rest[0] == '/':
 		return s.after(at, ">")
 	}
+	s.shownText.add(s.text[at-1 : at])
 	return at
 }
 
@@ -196,6 +201,7 @@ func (s *htmlScanner) comment(start int) int {
 func (s *htmlScanner) endTag(at int) int {
 	end := s.nameEnd(at)
 	s.closeBase(s.text[at:end], at)
+	s.shownText.close(s.text[at:end])
 	if name := s.text[at:end]; s.foreign > 0 && (equalFold(name, "svg") || equalFold(name, "math")) {
 		s.foreign--
 	} else if s.inNoscript && equalFold(name, "noscript") {
@@ -224,6 +230,7 @@ func (s *htmlScanner) startTag(at int) int {
 		s.format = rootFormat(s.format, s.text[at:nameEnd], s.text[at:end])
 		s.hasRoot, s.feed.open = true, s.format == formatFeed
 	}
+	s.shownText.open(localName(name), s.text[nameEnd:end], t.selfClosing && s.foreign > 0)
 	switch s.format {
 	case formatOther:
 		return len(s.text)
@@ -293,10 +300,14 @@ func (s *htmlScanner) startTag(at int) int {
 		if s.foreign == 0 {
 			textEnd := s.rawTextEnd(end, string(name))
 			s.read(s.text[end:textEnd])
+			if string(name) != "iframe" {
+				s.shownText.take(s.text[end:textEnd])
+			}
 			return textEnd
 		}
 	case "plaintext":
 		s.read(s.text[end:])
+		s.shownText.add(s.text[end:])
 		return len(s.text)
 	}
 	return end

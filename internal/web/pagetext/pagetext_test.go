@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"unicode/utf8"
+
+	"github.com/harborlight/fairshare/internal/web/links"
 )
 
 func of(fields, body string) string {
@@ -28,6 +30,7 @@ func TestTheTextIsWhatAReaderSees(t *testing.T) {
 		{page, "<!doctype html><title>T</title><style>p{}</style><h1>Flood\n warning</h1><script>x = '<p>no'</script><p>It <b>r</b>ose<!-- no --> &amp; fell", "Flood warning\nIt rose & fell"},
 		{page, "<table><tr><td>a<td>b<tr><td>c</table><x-card>d</x-card><x-card>e</x-card>", "a b\nc\nd e"},
 		{page, "<template><template>no</template>no</template>Bundes&shy;tag<noscript><p>yes</p></noscript><template shadowrootmode=open>too</template>", "Bundestag\nyes\ntoo"},
+		{page, "<P>1 < 2<iframe>no</iframe><noframes><p>no</noframes><textarea>a&amp;b</textarea><svg><title>no</title><text><![CDATA[&amp;]]></text></svg>", "1 < 2\na&b &amp;"},
 		{page, "<svg><title/></svg>after an icon", "after an icon"},
 		{page, strings.Repeat(" ", 2000) + "<p>Élection", "Élection"},
 		{page, "<p>\xc9lection", "Élection"},
@@ -44,7 +47,7 @@ func TestTheTextIsWhatAReaderSees(t *testing.T) {
 			t.Errorf("%.80q has the text %q, want %q", test[1], got, test[2])
 		}
 	}
-	if got := of(page+"\r\nContent-Encoding: gzip", zipped(strings.Repeat("é", 10<<20))); len(got) != maxTextBytes {
+	if got := of(page+"\r\nContent-Encoding: gzip", zipped(strings.Repeat("é", 10<<20))); len(got) != links.MaxTextBytes {
 		t.Errorf("a huge page has %d bytes of text", len(got))
 	}
 }
@@ -57,4 +60,22 @@ func FuzzTheTextIsAlwaysTidy(f *testing.F) {
 			t.Errorf("the text is %q", got)
 		}
 	})
+}
+
+func TestAPartHasOnlyTheTextOfItsElements(t *testing.T) {
+	const page = "<meta charset=koi8-r><title>\xcd\xc9\xd2 &amp; more</title><nav>menu</nav><main>a &lt;b<div class=x>\xcd\xc9\xd2<script>no</script></div></main><table><td class=x>c<td class=x>d</table>"
+	for selector, want := range map[string]string{"main": "a <b\nмир", ".x": "мир\nc\nd", "main, main .x": "a <b\nмир", "#absent": ""} {
+		part, err := ParsePart(selector)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got, err := Extract(t.Context(), []byte(page), "text/html", Options{Part: part}); err != nil || got != (Page{"мир & more", want}) {
+			t.Errorf("%s gives %q and %v, want %q", selector, got, err, want)
+		}
+	}
+	for _, bad := range []string{"", "main >", strings.Repeat("a ", maxSelectorBytes)} {
+		if _, err := ParsePart(bad); err == nil {
+			t.Errorf("%.20q passes for a selector", bad)
+		}
+	}
 }

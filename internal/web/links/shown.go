@@ -1,0 +1,141 @@
+package links
+
+import (
+	"bytes"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/net/html"
+	"golang.org/x/net/html/atom"
+)
+
+// MaxTextBytes is about where a document's text is cut.
+const MaxTextBytes = 1 << 20
+
+// Text returns the title of a page or a plain text, and what a reader sees of it without scripts and style sheets.
+// The text is valid UTF-8, with a line for each paragraph and one space between words. Other documents have none.
+func Text(body []byte, contentType string) (title, text string) {
+	page, isMarkup := Decode(body, contentType)
+	shown := &shownText{text: make([]byte, 0, min(len(page)/2, MaxTextBytes))}
+	if !isMarkup {
+		for line := range bytes.Lines(page) {
+			shown.add(line)
+			shown.gap = '\n'
+		}
+		return "", string(shown.text)
+	}
+	f := Finder{scanner: htmlScanner{follow: func(ref) {}, shownText: shown}, charset: charset{settled: true}}
+	if formatOf("", contentType) == formatXHTML {
+		f.scanner.scan(page, formatXHTML)
+	} else {
+		f.scanner.scan(page, formatHTML)
+	}
+	return f.title(), string(shown.text)
+}
+
+// A shownText collects a page's text for the scanner. Its methods that the scanner calls do nothing if it is nil.
+type shownText struct {
+	text      []byte
+	gap       byte // that is due before the next word, or zero
+	inTitle   bool // until the next tag
+	unshown   bool // within noframes or noembed
+	templates int  // that are open, apart from those that a browser shows
+}
+
+// take is for text that may have character references.
+func (t *shownText) take(text []byte) {
+	if t != nil && bytes.IndexByte(text, '&') >= 0 {
+		text = []byte(html.UnescapeString(string(text)))
+	}
+	t.add(text)
+}
+
+func (t *shownText) add(text []byte) {
+	if t == nil || t.inTitle || t.unshown || t.templates > 0 {
+		return
+	}
+	const softHyphen = '\u00ad'
+	for at := 0; at < len(text) && len(t.text) < MaxTextBytes; {
+		r, size := utf8.DecodeRune(text[at:])
+		switch {
+		case r <= ' ' || r >= 0x7f && (unicode.IsSpace(r) || unicode.IsControl(r)):
+			t.space()
+		case r != softHyphen:
+			if t.gap != 0 && len(t.text) > 0 {
+				t.text = append(t.text, t.gap)
+			}
+			t.text, t.gap = utf8.AppendRune(t.text, r), 0
+			start := at + size
+			for at+size < len(text) && text[at+size]-'!' <= '~'-'!' && len(t.text)+at+size-start < MaxTextBytes {
+				size++
+			}
+			t.text = append(t.text, text[start:at+size]...)
+		}
+		at += size
+	}
+}
+
+func (t *shownText) space() {
+	if t.gap == 0 {
+		t.gap = ' '
+	}
+}
+
+// open takes a start tag. The name is in lower case.
+func (t *shownText) open(name, attributes []byte, isEmpty bool) {
+	if t == nil {
+		return
+	}
+	element := t.part(name)
+	switch t.inTitle = element == atom.Title && !isEmpty; {
+	case isEmpty:
+	case element == atom.Template && (t.templates > 0 || !bytes.Contains(attributes, []byte("shadowrootmode"))):
+		t.templates++
+	case element == atom.Noframes || element == atom.Noembed:
+		t.unshown = true
+	}
+}
+
+// close takes the name of an end tag.
+func (t *shownText) close(name []byte) {
+	if t == nil {
+		return
+	}
+	var buffer nameBuffer
+	switch t.inTitle = false; t.part(buffer.lower(name)) {
+	case atom.Template:
+		t.templates = max(0, t.templates-1)
+	case atom.Noframes, atom.Noembed:
+		t.unshown = false
+	}
+}
+
+// part notes how a tag parts the words around it.
+func (t *shownText) part(name []byte) atom.Atom {
+	element := atom.Lookup(name)
+	if isBlock(element) {
+		t.gap = '\n'
+	} else if !isInline(element) {
+		t.space()
+	}
+	return element
+}
+
+// isInline is for the elements that may begin within a word.
+func isInline(tag atom.Atom) bool {
+	switch tag {
+	case atom.A, atom.Abbr, atom.B, atom.Bdi, atom.Bdo, atom.Big, atom.Cite, atom.Code, atom.Data, atom.Del, atom.Dfn, atom.Em, atom.Font, atom.I, atom.Ins, atom.Kbd,
+		atom.Mark, atom.Nobr, atom.Q, atom.S, atom.Samp, atom.Small, atom.Span, atom.Strike, atom.Strong, atom.Sub, atom.Sup, atom.Time, atom.Tt, atom.U, atom.Var, atom.Wbr:
+		return true
+	}
+	return false
+}
+
+func isBlock(tag atom.Atom) bool {
+	switch tag {
+	case atom.Address, atom.Article, atom.Aside, atom.Blockquote, atom.Br, atom.Caption, atom.Dd, atom.Details, atom.Div, atom.Dt, atom.Figcaption, atom.Footer, atom.Form,
+		atom.H1, atom.H2, atom.H3, atom.H4, atom.H5, atom.H6, atom.Header, atom.Hr, atom.Li, atom.Main, atom.Nav, atom.P, atom.Pre, atom.Section, atom.Summary, atom.Table, atom.Tr:
+		return true
+	}
+	return false
+}

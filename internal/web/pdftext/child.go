@@ -1,0 +1,105 @@
+package pdftext
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/rpc"
+	"os"
+	"runtime"
+	"strings"
+	"time"
+
+	"github.com/klippa-app/go-pdfium"
+	"github.com/klippa-app/go-pdfium/requests"
+	"github.com/klippa-app/go-pdfium/webassembly"
+	"github.com/tetratelabs/wazero"
+	"github.com/tetratelabs/wazero/api"
+	"github.com/tetratelabs/wazero/experimental"
+
+	"github.com/harborlight/fairshare/internal/web/links"
+)
+
+// childName is the first argument of a program that is to be the child. So any program that can make a Reader can also be its child.
+const childName = "fairshare-pdftext"
+
+const (
+	// memoryBytes is the most that PDFium gets for one PDF.
+	memoryBytes   = 256 << 20
+	wasmPageBytes = 64 << 10
+
+	maxTitleBytes = 512
+)
+
+func init() {
+	if os.Args[0] != childName {
+		return
+	}
+	if err := serve(); err != nil {
+		fmt.Fprintln(os.Stderr, childName+":", err)
+		os.Exit(1)
+	}
+	os.Exit(0)
+}
+
+func serve() error {
+	// If Linux runs out of memory, it ends this process before the parent.
+	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0)
+	pool, err := webassembly.Init(webassembly.Config{
+		Context: experimental.WithCompilationWorkers(context.Background(), min(lanes, runtime.GOMAXPROCS(0))),
+		// An instance that is being killed may still count.
+		MaxTotal: 2 * lanes, FSConfig: wazero.NewFSConfig(), Stdout: io.Discard, Stderr: io.Discard,
+		RuntimeConfig: wazero.NewRuntimeConfig().WithCoreFeatures(api.CoreFeaturesV2 | experimental.CoreFeaturesExceptionHandling).
+			WithMemoryLimitPages(memoryBytes / wasmPageBytes).WithCloseOnContextDone(true),
+	})
+	server := rpc.NewServer()
+	if err == nil {
+		err = server.RegisterName("Engine", engine{pool})
+	}
+	if err == nil {
+		server.ServeConn(pipes{os.Stdin, os.Stdout})
+	}
+	return err
+}
+
+// A Request is what a Reader sends to its child. Package rpc needs it exported.
+type Request struct {
+	PDF       []byte
+	TimeLimit time.Duration
+}
+
+type engine struct{ pool pdfium.Pool }
+
+// Read fails only for reasons that are not the PDF's.
+func (e engine) Read(request Request, doc *Document) error {
+	instance, err := e.pool.GetInstance(time.Minute)
+	if err != nil {
+		return err
+	}
+	var text strings.Builder
+	limit := time.AfterFunc(request.TimeLimit, func() { _ = instance.Kill() })
+	defer func() {
+		_ = recover() // The library may panic once its instance has been killed.
+		if doc.Text = text.String(); limit.Stop() {
+			_ = instance.Kill() // Closing would run more of PDFium, without a limit.
+		}
+	}()
+	opened, err := instance.OpenDocument(&requests.OpenDocument{File: &request.PDF})
+	if err != nil {
+		return nil
+	}
+	if title, err := instance.FPDF_GetMetaText(&requests.FPDF_GetMetaText{Document: opened.Document, Tag: "Title"}); err == nil {
+		doc.Title = strings.ToValidUTF8(title.Value[:min(len(title.Value), maxTitleBytes)], "")
+	}
+	pages, err := instance.FPDF_GetPageCount(&requests.FPDF_GetPageCount{Document: opened.Document})
+	for i, end := 0, time.Now().Add(request.TimeLimit); err == nil && i < pages.PageCount && text.Len() < links.MaxTextBytes && time.Now().Before(end); i++ {
+		// One broken page does not spoil the others.
+		if page, err := instance.GetPageText(&requests.GetPageText{Page: requests.Page{ByIndex: &requests.PageByIndex{Document: opened.Document, Index: i}}}); err == nil {
+			text.WriteString(hyphens.Replace(page.Text[:min(len(page.Text), links.MaxTextBytes)]) + "\n")
+		}
+	}
+	return nil
+}
+
+// hyphens drops the marks that PDFium leaves where it has joined a word across two lines.
+var hyphens = strings.NewReplacer("\x02", "", "\ufffe", "")
