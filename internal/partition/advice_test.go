@@ -43,7 +43,7 @@ func TestTilesBeyondTheCrawlsBoundAreSavedOnceTheAdviceIsFollowed(t *testing.T) 
 	} {
 		for want, set := range map[int]func(*crawl.Spec){0: c.before, tiles: c.after} {
 			b := newBench(t, set)
-			b.p.tiles = c.queued
+			b.p.intake.tiles = c.queued
 			b.serveTiles(tiles)
 			if b.runToEnd(); len(b.archived())-1 != want || b.tilesLeftOut() != tiles-want {
 				t.Errorf("%s: %d tiles are saved in place of %d, and it warns of %d", name, len(b.archived())-1, want, b.tilesLeftOut())

@@ -32,25 +32,25 @@ type assignment struct {
 func (p *Partition) Update(now time.Time, a *wire.Assignment) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.closed {
+	if p.departure.closed {
 		return nil
 	}
 	wasListed := p.terms.Scope.Listed()
 	if err := p.applyAssignment(a); err != nil {
 		return err
 	}
-	p.reviewScope(wasListed)
+	p.intake.reviewScope(wasListed)
 	p.updatedTerms = p.terms.Version
 	p.table.SetOwner(p.owner)
 	p.table.SetPolicy(now, p.policy())
 	p.table.SetEmbedDelay(now, p.spec.Politeness.EmbedDelay())
-	p.table.SetIgnoresRobots(!p.obeysRobots())
-	if !p.obeysRobots() {
-		p.ignoreRobots(now)
+	p.table.SetIgnoresRobots(!p.permits.obeysRobots())
+	if !p.permits.obeysRobots() {
+		p.permits.ignoreRobots(now)
 	}
-	p.rescheduleProbes(now)
-	p.applyLimits(now) // It recalls the visits, which were also made under the old delay and exclusions.
-	p.checkEnding(now)
+	p.triage.rescheduleProbes(now)
+	p.budget.applyLimits(now) // It recalls the visits, which were also made under the old delay and exclusions.
+	p.departure.checkEnding(now)
 	p.cfg.Wake()
 	return nil
 }
@@ -76,7 +76,7 @@ func (p *Partition) applyAssignment(a *wire.Assignment) error {
 	p.specBytes = len(a.Spec)
 	p.cfg.Memory.SetWeight(spec.Weight, int(a.Owner.GetTotalWeight()))
 	p.version, p.run, p.spec, p.lists, p.terms = a.Version, a.Run, spec, a.Lists, terms
-	p.owner, p.exclusions.steps = a.Owner, stepsPerVisit
+	p.owner, p.permits.exclusions.steps = a.Owner, stepsPerVisit
 	p.seedRoutes = spec.SeedRoutes()
 	return nil
 }

@@ -74,7 +74,7 @@ func (a *watchBacklog) take(checkpoint bool) *wire.HeldLinks {
 }
 
 // holdBacklog keeps those of a page's links that are marked as crawl.Backlog, and returns the others.
-func (p *Partition) holdBacklog(page crawl.Entry, links crawl.Links) crawl.Links {
+func (p *carryover) holdBacklog(page crawl.Entry, links crawl.Links) crawl.Links {
 	a, byOrigin := &p.backlog, map[string]*crawl.LinksBuilder{}
 	var origins []string
 	links = links.Without(func(link crawl.Link) bool {
@@ -106,7 +106,7 @@ func (p *Partition) holdBacklog(page crawl.Entry, links crawl.Links) crawl.Links
 }
 
 // restoreBacklog also admits the links that a log of format 6 kept waiting for shallower pages.
-func (p *Partition) restoreBacklog(log []*wire.LogEntry) {
+func (p *carryover) restoreBacklog(log []*wire.LogEntry) {
 	var latest *wire.HeldLinks
 	for _, entry := range log {
 		if entry.Held != nil {
@@ -124,7 +124,7 @@ func (p *Partition) restoreBacklog(log []*wire.LogEntry) {
 }
 
 // leaveBacklog leaves those at some of a host's origins to the next run.
-func (p *Partition) leaveBacklog(host string, leaves func(origin string) bool) {
+func (p *carryover) leaveBacklog(host string, leaves func(origin string) bool) {
 	a := &p.backlog
 	if len(a.pages[host]) == 0 {
 		return
@@ -142,14 +142,14 @@ func (p *Partition) leaveBacklog(host string, leaves func(origin string) bool) {
 }
 
 // stopBacklog is leaveBacklog for a host that has reached its own limit, or its domain's.
-func (p *Partition) stopBacklog(host string, reached crawl.Skip) {
+func (p *carryover) stopBacklog(host string, reached crawl.Skip) {
 	code := crawl.WarnHostLimit
 	if reached == crawl.FailDomainPages || reached == crawl.FailDomainBytes {
 		code = crawl.WarnDomainLimit
 	}
 	for _, page := range p.backlog.pages[host] {
 		for link := range crawl.Links(page.Links).Each() {
-			p.warn(code, 1, string(link.URL))
+			p.tally.warn(code, 1, string(link.URL))
 		}
 	}
 	p.leaveBacklog(host, func(string) bool { return true })
@@ -157,7 +157,7 @@ func (p *Partition) stopBacklog(host string, reached crawl.Skip) {
 }
 
 // concludeBacklog leaves them all to the next run, unless the finish is taken back.
-func (p *Partition) concludeBacklog(c *wire.Conclusion) {
+func (p *carryover) concludeBacklog(c *wire.Conclusion) {
 	left := p.backlog.rounds.left
 	for _, page := range p.backlog.all() {
 		left += countLinks(page.Links)
@@ -181,7 +181,7 @@ func countLinks(links crawl.Links) (n int64) {
 }
 
 // awaitsBacklog reports whether the crawl has some of its backlog still to take up. At a limit that is only the embeds.
-func (p *Partition) awaitsBacklog() bool {
+func (p *carryover) awaitsBacklog() bool {
 	r := &p.backlog.rounds
 	if r.running || p.takesUpBacklog() && r.scope == nil {
 		return true
@@ -191,18 +191,18 @@ func (p *Partition) awaitsBacklog() bool {
 
 // reviewWatchBacklog admits some if it is time. They wait for a while for pages that have failed, since those may yet lead to
 // news. If that would waste a short run, they go on one at a time, so that such news finds hardly any before it.
-func (p *Partition) reviewWatchBacklog(now time.Time) {
-	a, q := &p.backlog, &p.queue
+func (p *carryover) reviewWatchBacklog(now time.Time) {
+	a, q := &p.backlog, p.queue
 	if !p.awaitsBacklog() {
 		return
 	}
 	if !a.waitsSince.IsZero() {
 		a.waited, a.waitsSince = a.waited+now.Sub(a.waitsSince), time.Time{}
 	}
-	if !p.run || p.leaving || p.limits.reached != "" || q.inPhase[working] > q.putOffHosts || p.frontier.CountPutOff() > 0 {
+	if !p.run || p.handOver.leaving || p.limits.reached != "" || q.inPhase[working] > q.putOffHosts || p.frontier.CountPutOff() > 0 {
 		return
 	}
-	if !p.frontier.AllReported() && !p.onlyRedirectsAreLeft() {
+	if !p.frontier.AllReported() && !p.chains.onlyRedirectsAreLeft() {
 		return
 	}
 	a.waitsSince = now
@@ -211,7 +211,7 @@ func (p *Partition) reviewWatchBacklog(now time.Time) {
 	case a.waited > backlogPatience:
 		p.admitBacklog(now, plenty)
 	case p.renders.Len() > 0 || !p.rereads.Idle(p.frontier.Stats()):
-	case p.onlyRedirectsAreLeft() || p.onlyOthersEmbedsAreLeft():
+	case p.chains.onlyRedirectsAreLeft() || p.chains.onlyOthersEmbedsAreLeft():
 		p.admitBacklog(now, plenty)
 	case seconds != nil && a.waited.Seconds() >= float64(*seconds)/4:
 		p.admitBacklog(now, 1)
@@ -219,9 +219,9 @@ func (p *Partition) reviewWatchBacklog(now time.Time) {
 }
 
 // roomForBacklog is how many max_frontier has room for.
-func (p *Partition) roomForBacklog() int64 {
-	room, pending := p.frontierRoom(), p.frontier.Stats().Pending
-	if p.onlyRedirectsAreLeft() {
+func (p *carryover) roomForBacklog() int64 {
+	room, pending := p.budget.frontierRoom(), p.frontier.Stats().Pending
+	if p.chains.onlyRedirectsAreLeft() {
 		pending = 0
 	}
 	if limit := p.spec.Limits.MaxFrontier; limit != nil {
@@ -231,7 +231,7 @@ func (p *Partition) roomForBacklog() int64 {
 }
 
 // admitBacklog admits up to so many at each host that has no other new pages. If there is none to admit, it asks for another round.
-func (p *Partition) admitBacklog(now time.Time, each int64) {
+func (p *carryover) admitBacklog(now time.Time, each int64) {
 	a, room, inDomain := &p.backlog, p.roomForBacklog(), map[string]int64{}
 	if limit := p.spec.Limits.MaxPages; limit != nil { // Hosts do not share this room, or a dead one could take it all.
 		each = min(each, *limit-p.counts.Saved)
@@ -242,12 +242,12 @@ func (p *Partition) admitBacklog(now time.Time, each int64) {
 		if h := p.queue.hosts[name]; h != nil && h.newPages() > 0 {
 			continue
 		}
-		h, site := p.host(now, name), name
+		h, site := p.hosts.host(now, name), name
 		if limitsDomains(p.spec.Limits) {
 			site = crawl.RegisteredDomain(name)
 		}
-		own, reached := p.roomAt(h)
-		if p.hostChanged(now, h); reached != "" {
+		own, reached := p.budget.roomAt(h)
+		if p.hosts.hostChanged(now, h); reached != "" {
 			p.stopBacklog(name, reached)
 		}
 		n := p.admitBacklogAt(name, min(each, room, max(own/2, 1)-inDomain[site])) // Redirects need room too.
@@ -269,7 +269,7 @@ func (p *Partition) admitBacklog(now time.Time, each int64) {
 }
 
 // admitBacklogAt returns how many it has admitted, whether or not the frontier knew them.
-func (p *Partition) admitBacklogAt(host string, most int64) (n int64) {
+func (p *carryover) admitBacklogAt(host string, most int64) (n int64) {
 	a := &p.backlog
 	for n < most && len(a.pages[host]) > 0 {
 		page := a.pages[host][0]
@@ -282,7 +282,7 @@ func (p *Partition) admitBacklogAt(host string, most int64) (n int64) {
 				rest.AddLink(link)
 			}
 		}
-		p.addLinks(entryOfHeld(page), first.Links())
+		p.intake.addLinks(entryOfHeld(page), first.Links())
 		if a.bytes -= sizeOfHeld(page); len(rest.Links()) == 0 {
 			a.pages[host][0], a.pages[host] = nil, a.pages[host][1:]
 		} else { // A commit may be reading the old one.

@@ -51,14 +51,14 @@ func (r *backlogRounds) close(place string) {
 }
 
 // takesUpBacklog waits for a seed, so that a run in which the site is down uses up no tries.
-func (p *Partition) takesUpBacklog() bool { return takesUpBacklog(&p.spec, p.counts) }
+func (p *carryover) takesUpBacklog() bool { return takesUpBacklog(&p.spec, p.counts) }
 
 func takesUpBacklog(spec *crawl.Spec, at *wire.Position) bool {
 	return spec.OnlyNew != nil && spec.Collection != "" && !spec.IsRetry() && !at.NoSeedSaved
 }
 
 // needsRound reports whether another round may bring links that the crawl can admit.
-func (p *Partition) needsRound() bool {
+func (p *carryover) needsRound() bool {
 	a := &p.backlog
 	hasRunOut := func(host string) bool { return len(a.pages[host]) == 0 && !a.rounds.full[host] }
 	hasWidened := a.rounds.scope != p.terms.Scope || p.terms.Scope.Listed() && a.rounds.perHost == 0 // More of its seeds have been saved.
@@ -70,11 +70,11 @@ type BacklogRound struct {
 	backlogs.Round
 	Terms *Terms
 
-	p *Partition
+	p *carryover
 }
 
 // beginRound returns nil unless one is due.
-func (p *Partition) beginRound() *BacklogRound {
+func (p *carryover) beginRound() *BacklogRound {
 	r := &p.backlog.rounds
 	isFirst := r.scope == nil
 	if r.running || !r.due && !isFirst || !p.takesUpBacklog() || !p.stopBy.IsZero() {
@@ -108,7 +108,7 @@ func (round *BacklogRound) End(pick backlogs.Pick, result *wire.Result, settled 
 	p := round.p
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.closed {
+	if *p.closed {
 		return
 	}
 	r := &p.backlog.rounds
@@ -118,7 +118,7 @@ func (round *BacklogRound) End(pick backlogs.Pick, result *wire.Result, settled 
 	}
 	if len(pick.Entries) > 0 {
 		p.backlog.notes.settle(settled)
-		p.takeFromCollection(result)
+		p.results.takeFromCollection(result)
 		p.changes.results++
 	}
 	p.cfg.Wake()

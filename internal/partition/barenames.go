@@ -23,7 +23,7 @@ func otherScheme(e crawl.Entry) string {
 	return "https" + strings.TrimPrefix(e.URL, "http")
 }
 
-func (p *Partition) tryByHTTP(t *task, f *wire.Failure) {
+func (p *hosts) tryByHTTP(t *task, f *wire.Failure) {
 	if f.Status == 0 && f.Kind != wire.Failure_NO_SUCH_NAME && !p.history.hasAnswered(weburl.Origin(t.item.URL)) {
 		p.addTwin(t.item.Entry)
 	}
@@ -33,7 +33,7 @@ func (p *Partition) tryByHTTP(t *task, f *wire.Failure) {
 const alone = "alone"
 
 // mayLeaveToTwin is true of a URL that has failed only once its own twin is saved, since that does not stand alone.
-func (p *Partition) mayLeaveToTwin(t *task) bool {
+func (p *hosts) mayLeaveToTwin(t *task) bool {
 	return p.servedByOtherScheme(t.item.Entry) && (!t.failures.Failed() || p.history.hasAnswered(twinKey(otherScheme(t.item.Entry))))
 }
 
@@ -58,15 +58,15 @@ func noteTwin(h *history, e crawl.Entry, result *wire.Result) {
 }
 
 // leaveToTwin gives a bare name up by one scheme. It may have been another seed that has shown the other to work.
-func (p *Partition) leaveToTwin(now time.Time, t *task) {
+func (p *hosts) leaveToTwin(now time.Time, t *task) {
 	e := t.item.Entry
 	e.Details = e.Details.With(crawl.SchemeGuessed, alone)
 	p.addTwin(e)
-	p.fail(now, t, crawl.FailScheme, "the site answers by the other scheme")
+	p.tally.fail(now, t, crawl.FailScheme, "the site answers by the other scheme")
 }
 
 // returnFromTwin has that URL fetched after all if its twin only redirects to it.
-func (p *Partition) returnFromTwin(e crawl.Entry, result *wire.Result) {
+func (p *hosts) returnFromTwin(e crawl.Entry, result *wire.Result) {
 	if e.Details.Get(crawl.SchemeGuessed) != alone {
 		return
 	}
@@ -78,7 +78,7 @@ func (p *Partition) returnFromTwin(e crawl.Entry, result *wire.Result) {
 }
 
 // addTwin does nothing unless the entry is a bare name's by https.
-func (p *Partition) addTwin(e crawl.Entry) {
+func (p *hosts) addTwin(e crawl.Entry) {
 	if twin := otherScheme(e); strings.HasPrefix(twin, "http:") {
 		var links crawl.LinksBuilder
 		links.AddLink(crawl.Link{URL: []byte(twin), Hop: crawl.HopRedirect, Details: e.Details})
@@ -87,7 +87,7 @@ func (p *Partition) addTwin(e crawl.Entry) {
 }
 
 // servedByOtherScheme reports whether only the origin of a bare name's twin has served a seed. That is never true of both twins in turn.
-func (p *Partition) servedByOtherScheme(e crawl.Entry) bool {
+func (p *hosts) servedByOtherScheme(e crawl.Entry) bool {
 	twin := otherScheme(e)
 	return twin != "" && p.history.hasAnswered(seedKey(weburl.Origin(twin))) && !p.history.hasAnswered(seedKey(weburl.Origin(e.URL)))
 }

@@ -15,7 +15,7 @@ const maxLostCommits = 32
 // whether the partition can go on from it. If the head lacks commits, it also returns the one that must first bring it up.
 // Only the goroutine that commits may call it.
 func (p *Partition) CatchUp(head *wire.Head) (_ *wire.Commit, ok bool) {
-	l := p.log
+	l := p.commitLog.log
 	lost := l.position.GetSequence() - head.Position.GetSequence()
 	switch {
 	case head.SealedBytes < l.sealedBytes && !failpoint.On("ignore-lost-seal"), len(head.Gaps) > 0:

@@ -143,7 +143,7 @@ func TestASeedThatIsAddedAtALimitIsWarnedOfOrFetchedOnceThatIsLifted(t *testing.
 				result.RecordBytes = 100
 				return result
 			}
-			b.stepUntil(func() bool { return b.p.limits.reached != "" })
+			b.stepUntil(func() bool { return b.p.budget.limits.reached != "" })
 			b.addSeeds(added)
 			b.change(func(*crawl.Spec) {})
 			want := map[crawl.WarningCode]int64{crawl.WarnCrawlLimit: 1}

@@ -20,14 +20,6 @@ type changes struct {
 	results      int
 }
 
-// progress is what the crawl has done.
-type progress struct {
-	log     *log           // not guarded by mu: only the goroutine that commits uses it
-	counts  *wire.Position // uncommitted work included
-	changes changes
-	resumed bool // it was taken over from another holder, and has not saved a page since
-}
-
 func (c *changes) addRecords(records pack.Run) {
 	if records.Size() > 0 {
 		c.records = append(c.records, records)

@@ -64,7 +64,7 @@ func (s *redirects) noteLinked(links crawl.Links) {
 }
 
 // keepForLast keeps a linked check back, and has it asked for without being saved.
-func (p *Partition) keepForLast(t *task) {
+func (p *chains) keepForLast(t *task) {
 	if t.checkKey != 0 || t.item.Details.Get(crawl.WasCheck) != checkSavedLast {
 		return
 	}
@@ -77,7 +77,7 @@ func (p *Partition) keepForLast(t *task) {
 }
 
 // releaseChecks lets those be saved, once the crawl has nothing else left.
-func (p *Partition) releaseChecks(now time.Time) {
+func (p *chains) releaseChecks(now time.Time) {
 	last := p.redirects.last
 	if len(last) == 0 || len(last) < p.redirects.items() || !p.onlyRedirectsAreLeft() || p.renders.Len() > 0 || p.frontier.CountPutOff() > 0 {
 		return
@@ -90,7 +90,7 @@ func (p *Partition) releaseChecks(now time.Time) {
 }
 
 // checkAnswered queues a check that is where a page ends up once it has come back.
-func (p *Partition) checkAnswered(t *task, result *wire.Result) {
+func (p *chains) checkAnswered(t *task, result *wire.Result) {
 	if result.Redirect != nil || result.Status >= http.StatusBadRequest {
 		return
 	}
@@ -101,7 +101,7 @@ func (p *Partition) checkAnswered(t *task, result *wire.Result) {
 		var target crawl.LinksBuilder
 		hop := crawl.Hop(t.item.Path[len(t.item.Path)-1])
 		target.AddLink(crawl.Link{URL: []byte(t.item.URL), Hop: hop, Details: t.item.Details.With(crawl.WasCheck, checkSavedAsPage)})
-		p.addLinks(r.item.Entry, target.Links())
+		p.intake.addLinks(r.item.Entry, target.Links())
 		r.broken = false
 	}
 }

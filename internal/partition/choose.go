@@ -16,7 +16,7 @@ const maxSkipped = 4096
 // has served embeds, a visit therefore has only so many pages. A crawl without a delay keeps its long visits, which it needs for speed.
 const maxPagesBeforeEmbeds = 8
 
-func (p *Partition) visitSize(h *host, turn *gate.Turn) int {
+func (p *lender) visitSize(h *host, turn *gate.Turn) int {
 	if h.trouble.InTrouble() || p.spec.Limits.MaxSlots != nil && turn.Delay > 0 {
 		return 1
 	}
@@ -25,7 +25,7 @@ func (p *Partition) visitSize(h *host, turn *gate.Turn) int {
 
 // chooseTasks chooses the tasks of a turn, and gives up those on the way that the
 // crawl may not fetch.
-func (p *Partition) chooseTasks(now time.Time, h *host, turn *gate.Turn, local bool, failed *int) []*task {
+func (p *lender) chooseTasks(now time.Time, h *host, turn *gate.Turn, local bool, failed *int) []*task {
 	var tasks []*task
 	for size := p.visitSize(h, turn); len(tasks) < size && len(h.lookups) == 0 && h.waiting(now) > 0 && *failed < maxFailedAtOnce; {
 		t := p.nextPage(now, h, local, size-len(tasks))
@@ -47,7 +47,7 @@ func (p *Partition) chooseTasks(now time.Time, h *host, turn *gate.Turn, local b
 		} else if alone {
 			size = 1
 		}
-		verdict := p.check(now, t, turn, len(tasks))
+		verdict := p.permits.check(now, t, turn, len(tasks))
 		mayBeSpare := verdict == allowed && !alone && t.lost == 0 && t.failures.IsNew() && !(turn.EmbedsOnly && h.spare != nil && h.spare.isPage())
 		if mayBeSpare && (h.spare != nil || h.wantsSpare(now)) {
 			p.content.setAside(t.item.URL)
@@ -55,14 +55,14 @@ func (p *Partition) chooseTasks(now time.Time, h *host, turn *gate.Turn, local b
 			if t, h.spare = h.spare, t; t == nil {
 				continue
 			}
-			verdict = p.check(now, t, turn, len(tasks))
+			verdict = p.permits.check(now, t, turn, len(tasks))
 		}
 		switch verdict {
 		case allowed:
 			tasks = append(tasks, t)
 		case givenUp:
 			*failed++
-			if p.throttled() != "" {
+			if p.commitLog.throttled() != "" {
 				*failed = maxFailedAtOnce
 			}
 		case postponed:
@@ -71,7 +71,7 @@ func (p *Partition) chooseTasks(now time.Time, h *host, turn *gate.Turn, local b
 		}
 	}
 	for len(tasks) == 0 && len(h.lookups) > 0 {
-		if t := takeAt(&h.lookups, 0); !p.cancelIfNeedless(now, t) {
+		if t := takeAt(&h.lookups, 0); !p.permits.cancelIfNeedless(now, t) {
 			tasks = []*task{t}
 		}
 	}
@@ -79,11 +79,11 @@ func (p *Partition) chooseTasks(now time.Time, h *host, turn *gate.Turn, local b
 }
 
 // nextPage takes the host's next page, and more from the frontier if it must. It returns nil if there is none.
-func (p *Partition) nextPage(now time.Time, h *host, local bool, more int) *task {
+func (p *lender) nextPage(now time.Time, h *host, local bool, more int) *task {
 	switch plan := h.plan(now); {
 	case len(h.pages) > 0 && h.pages[0].awaited:
 		return takeAt(&h.pages, 0)
-	case p.retriesExcluded(h):
+	case p.triage.retriesExcluded(h):
 		return takeAt(&h.trouble.Retries, 0) // It fails without a request, so it needs no probe.
 	case plan.Test != trouble.NoTest:
 		return nil
@@ -97,9 +97,9 @@ func (p *Partition) nextPage(now time.Time, h *host, local bool, more int) *task
 	switch {
 	case !h.takesNew():
 	case len(h.pages) == 0:
-		p.takeFromFrontier(now, h, more)
+		p.hosts.takeFromFrontier(now, h, more)
 	case !h.pages[0].item.IsEmbed():
-		p.takeFromFrontier(now, h, min(more, p.frontier.Embeds(h.name)))
+		p.hosts.takeFromFrontier(now, h, min(more, p.frontier.Embeds(h.name)))
 	}
 	if len(h.pages) == 0 {
 		return nil
@@ -108,12 +108,12 @@ func (p *Partition) nextPage(now time.Time, h *host, local bool, more int) *task
 }
 
 // chooseProbe returns a new page with which to probe a host, or nil if there is none.
-func (p *Partition) chooseProbe(now time.Time, h *host, local bool) *task {
+func (p *lender) chooseProbe(now time.Time, h *host, local bool) *task {
 	ahead := 1
-	if p.mayTakeAhead() {
+	if p.hosts.mayTakeAhead() {
 		ahead = min(1<<min(h.trouble.Failures()-1, 12), maxSkipped/4)
 	}
-	p.takeFromFrontier(now, h, ahead)
+	p.hosts.takeFromFrontier(now, h, ahead)
 	switch {
 	case len(h.pages) > 1 && h.ready == 0: // The very last page is the likeliest to lie beyond the run, and so the best control.
 		return takeAt(&h.pages, len(h.pages)-2)

@@ -21,10 +21,10 @@ func TestAClockThatWasAheadDelaysNoPagesNextTry(t *testing.T) {
 	for w.elapsed() < time.Second {
 		w.tick()
 	}
-	if len(w.p.history.tries) != 1 {
+	if len(w.p.triage.history.tries) != 1 {
 		t.Fatalf("no page waits for its next try: %v", w.log)
 	}
-	for _, tries := range w.p.history.tries {
+	for _, tries := range w.p.triage.history.tries {
 		due := time.UnixMilli(tries.DueUnixMs)
 		if page := trouble.RestorePage(w.now, tries); !page.Due().Equal(due) {
 			t.Errorf("with right clocks, its next try moves by %v", page.Due().Sub(due))
@@ -61,8 +61,8 @@ func TestAClockThatWasAheadLengthensNoRestOfAPostponedHost(t *testing.T) {
 	for w.elapsed() < time.Second {
 		w.tick()
 	}
-	h := w.p.queue.hosts["h0.test"]
-	note := w.p.noteOf(w.now, h, nil)
+	h := w.p.hosts.queue.hosts["h0.test"]
+	note := w.p.hosts.noteOf(w.now, h, nil)
 	if note.RetryAtUnixMs == 0 || note.Trouble.GetFailures() == 0 {
 		t.Fatalf("the host does not rest: %v", note)
 	}
@@ -73,7 +73,7 @@ func TestAClockThatWasAheadLengthensNoRestOfAPostponedHost(t *testing.T) {
 		t.Fatal(err)
 	}
 	h.trouble = trouble.Host[*task]{}
-	w.p.welcomeBack(w.now, h, string(encoded))
+	w.p.hosts.welcomeBack(w.now, h, string(encoded))
 	if asked, own := w.p.table.WaitAt(w.now, h.name).RetryAt.Sub(w.now), h.trouble.RestEnd().Sub(w.now); max(asked, own) > retryAfter {
 		t.Errorf("its Retry-After ends in %v, and its rest in %v", asked, own)
 	}

@@ -63,93 +63,93 @@ type Section struct {
 func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.closed {
+	if p.departure.closed {
 		return nil
 	}
-	p.discountOutages(now)
-	c := &PendingCommit{log: p.log, store: p.cfg.Store, renders: &rendering.Commit{}, commit: &wire.Commit{Crawl: p.crawl, Token: p.token, Version: p.version}}
-	if p.checkEnding(now) && !p.savesFirst() {
-		c.commit.Ending, c.commit.Reason = p.ending()
-		c.commit.Successor = p.successor
+	p.budget.discountOutages(now)
+	c := &PendingCommit{log: p.commitLog.log, store: p.cfg.Store, renders: &rendering.Commit{}, commit: &wire.Commit{Crawl: p.crawl, Token: p.token, Version: p.version}}
+	if p.departure.checkEnding(now) && !p.departure.savesFirst() {
+		c.commit.Ending, c.commit.Reason = p.departure.ending()
+		c.commit.Successor = p.departure.handOver.successor
 		if c.commit.Ending == wire.Ending_FINISH {
-			c.commit.Conclusion = p.conclude()
-			p.concludeBacklog(c.commit.Conclusion)
+			c.commit.Conclusion = p.carryover.conclude()
+			p.carryover.concludeBacklog(c.commit.Conclusion)
 		} else {
-			p.failOpenPosts(now)
+			p.lender.failOpenPosts(now)
 		}
 		if gate.RestsLong(p.spec.Politeness.Delay()) {
-			p.changes.results++ // The next holder needs LastRequest.
+			p.commitLog.changes.results++ // The next holder needs LastRequest.
 		}
-		p.closed = true
+		p.departure.closed = true
 		p.cfg.Wake()
 	}
 	var known int64 // URLs that the frontier may not have come to
-	if p.closed && (!p.run || c.commit.Ending == wire.Ending_FINISH) {
-		known = p.listedURLs()
+	if p.departure.closed && (!p.run || c.commit.Ending == wire.Ending_FINISH) {
+		known = p.departure.listedURLs()
 	}
-	if p.rereads.Changed() || known > p.log.position.GetDiscovered() {
-		p.changes.results++
+	if p.intake.rereads.Changed() || known > p.commitLog.log.position.GetDiscovered() {
+		p.commitLog.changes.results++
 	}
-	if !p.hasResults() && (p.closed && p.releases() || len(p.changes.moved) == 0 && !p.frontier.Stats().Dirty && !p.log.aged(now)) {
+	if !p.departure.hasResults() && (p.departure.closed && p.departure.releases() || len(p.commitLog.changes.moved) == 0 && !p.frontier.Stats().Dirty && !p.commitLog.log.aged(now)) {
 		// Only the answer to a commit tells a crawl that waits for sealing when it may go on.
-		if !p.closed && !p.awaitsSealing {
+		if !p.departure.closed && !p.commitLog.awaitsSealing {
 			return nil
 		}
 		return c
 	}
 
-	p.commits.began, c.keep = now, p.log.keep(now)
-	if failpoint.On("links-in-next-commit") && p.closed {
-		p.lateLinks.follow()
+	p.departure.commits.began, c.keep = now, p.commitLog.log.keep(now)
+	if failpoint.On("links-in-next-commit") && p.departure.closed {
+		p.intake.lateLinks.follow()
 	}
 	c.frontier = p.frontier.BeginCommit(c.keep == 0)
 	if failpoint.On("links-in-next-commit") {
-		p.lateLinks.follow()
+		p.intake.lateLinks.follow()
 	}
-	c.changes, p.changes = p.changes, changes{}
+	c.changes, p.commitLog.changes = p.commitLog.changes, changes{}
 	if c.frontier.Checkpoint {
 		c.keep, c.changes.seeds = 0, slices.Clone(p.addedSeeds)
 	}
-	c.robots = p.robots.Take(c.keep == 0)
+	c.robots = p.permits.robots.Take(c.keep == 0)
 	if n := c.frontier.Refused.Count; n > 0 {
 		p.counts.Skips[string(crawl.SkipScope)] += n
 	}
-	p.noteLeftOut(c.frontier.Refused.ByHost, c.frontier.Refused.File)
+	p.intake.noteLeftOut(c.frontier.Refused.ByHost, c.frontier.Refused.File)
 	for _, seed := range c.frontier.DeadEnds {
-		p.warn(crawl.WarnSeedLeadsNowhere, 1, seed)
+		p.tally.warn(crawl.WarnSeedLeadsNowhere, 1, seed)
 	}
-	c.redirects = p.redirects.commit(c.keep == 0)
-	c.hosts, c.cookies = p.history.take(c.keep == 0), append(p.cookies.Take(c.keep == 0), p.innerCookies.Take(c.keep == 0)...)
-	c.renders, c.sweep = p.renders.BeginCommit(c.keep == 0, p.cfg.NewName), p.takeSweep(c.frontier)
-	c.novelty, c.held = p.content.tracker.Take(c.keep == 0), p.backlog.take(c.keep == 0)
-	c.notes = p.backlog.notes.take(c.keep == 0)
-	discovered := max(p.discovered(c.frontier.Discovered), known)
+	c.redirects = p.chains.redirects.commit(c.keep == 0)
+	c.hosts, c.cookies = p.triage.history.take(c.keep == 0), append(p.jars.cookies.Take(c.keep == 0), p.jars.innerCookies.Take(c.keep == 0)...)
+	c.renders, c.sweep = p.intake.renders.BeginCommit(c.keep == 0, p.cfg.NewName), p.intake.takeSweep(c.frontier)
+	c.novelty, c.held = p.results.content.tracker.Take(c.keep == 0), p.carryover.backlog.take(c.keep == 0)
+	c.notes = p.carryover.backlog.notes.take(c.keep == 0)
+	discovered := max(p.chains.discovered(c.frontier.Discovered), known)
 	c.commit.Position = &wire.Position{
-		Sequence:      p.log.position.GetSequence() + 1,
+		Sequence:      p.commitLog.log.position.GetSequence() + 1,
 		Saved:         p.counts.Saved,
 		Failed:        p.counts.Failed,
 		Discovered:    discovered,
 		Skips:         maps.Clone(p.counts.Skips),
 		Warnings:      cloneEach(p.counts.Warnings),
-		Unfinished:    p.unfinished(),
+		Unfinished:    p.carryover.unfinished(),
 		Outside:       cloneEach(p.counts.Outside),
 		LeftOut:       cloneEach(p.counts.LeftOut),
-		LinkedFiles:   p.files.settled,
-		Tiles:         int64(p.tiles),
-		CountsLate:    c.frontier.Uncounted || discovered < p.listedURLs(),
+		LinkedFiles:   p.intake.files.settled,
+		Tiles:         int64(p.intake.tiles),
+		CountsLate:    c.frontier.Uncounted || discovered < p.departure.listedURLs(),
 		Needs:         p.counts.Needs,
-		Shallower:     p.shallowerWays(),
+		Shallower:     p.intake.shallowerWays(),
 		Mends:         p.counts.Mends,
-		Unsaved:       p.backlog.notes.unsaved,
+		Unsaved:       p.carryover.backlog.notes.unsaved,
 		NoSeedSaved:   p.counts.NoSeedSaved,
-		EmbedWaitMs:   max(p.embedWait.waited, 0).Milliseconds(),
-		LastRequest:   p.lastRequest(now),
+		EmbedWaitMs:   max(p.budget.embedWait.waited, 0).Milliseconds(),
+		LastRequest:   p.hosts.lastRequest(now),
 		SeedsRead:     c.frontier.SeedsRead,
-		RanMs:         p.limits.commit(now).Milliseconds(),
+		RanMs:         p.budget.limits.commit(now).Milliseconds(),
 		FrontierBytes: c.frontier.StoredBytes,
 	}
 	if failpoint.On("links-at-the-end") && p.frontier.Stats().Exhausted {
-		p.lateLinks.follow()
+		p.intake.lateLinks.follow()
 	}
 	p.cfg.Wake() // it may have been throttled
 	return c
@@ -170,7 +170,7 @@ func (c *PendingCommit) Section() *Section { return c.own }
 func (p *Partition) Move(copies []*wire.Span) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.changes.moved = append(p.changes.moved, copies...)
+	p.commitLog.changes.moved = append(p.commitLog.changes.moved, copies...)
 }
 
 // Prepare stores what the frontier needs stored. It may be repeated after an error.
@@ -288,7 +288,7 @@ func (c *PendingCommit) boundGenerations(entry *wire.LogEntry) {
 // Committed tells the partition that the ledger has accepted a commit, and what
 // is sealed by now.
 func (p *Partition) Committed(now time.Time, c *PendingCommit, result *wire.CommitResult) {
-	l := p.log
+	l := p.commitLog.log
 	if c.commit.Position != nil {
 		l.position, l.pieces, l.spans, l.moved = c.commit.Position, c.pieces, c.spans, c.moved
 		l.noteGeneration(c.commit)
@@ -304,20 +304,20 @@ func (p *Partition) Committed(now time.Time, c *PendingCommit, result *wire.Comm
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if c.commit.Position != nil {
-		p.commits.landed(now)
+		p.departure.commits.landed(now)
 	}
-	if p.rereads.Committed(l.position); !p.rereads.Idle(p.frontier.Stats()) {
+	if p.intake.rereads.Committed(l.position); !p.intake.rereads.Idle(p.frontier.Stats()) {
 		p.cfg.Wake()
 	}
-	rendersDue := !p.closed && p.renders.Committed(c.renders, l.position)
-	if rendersDue || p.wanted || p.awaitsSealing || p.failureBytes > freeFailureBytes {
+	rendersDue := !p.departure.closed && p.intake.renders.Committed(c.renders, l.position)
+	if rendersDue || p.departure.handOver.wanted || p.commitLog.awaitsSealing || p.tally.failureBytes > freeFailureBytes {
 		p.cfg.Wake()
 	}
-	p.failureBytes -= c.changes.failureBytes
-	if !p.closed { // Free may have given the memory back.
-		p.logBytes = l.size()
-		p.chargeState()
+	p.tally.failureBytes -= c.changes.failureBytes
+	if !p.departure.closed { // Free may have given the memory back.
+		p.commitLog.logBytes = l.size()
+		p.commitLog.chargeState()
 		sealable := l.spans.count - l.gapSpans
-		p.awaitsSealing = sealable > maxUnsealedSpans || sealable > unsealedSpansOverBudget && p.cfg.Memory.OverBudget()
+		p.commitLog.awaitsSealing = sealable > maxUnsealedSpans || sealable > unsealedSpansOverBudget && p.cfg.Memory.OverBudget()
 	}
 }

@@ -49,7 +49,7 @@ func TestHeadBoundsItsGenerationsAndAnIdleCrawlLetsOldOnesGo(t *testing.T) {
 func TestCrawlThatWaitsForSealingLearnsOfItWithNothingToCommit(t *testing.T) {
 	b := newBench(t, func(*crawl.Spec) {})
 	for i := range maxUnsealedSpans + 1 {
-		b.p.changes.spans = append(b.p.changes.spans, &wire.Span{Ref: &wire.Ref{Object: pack.Name(1, fmt.Sprint(i)), Length: 1}})
+		b.p.commitLog.changes.spans = append(b.p.commitLog.changes.spans, &wire.Span{Ref: &wire.Ref{Object: pack.Name(1, fmt.Sprint(i)), Length: 1}})
 	}
 	if b.commit(); b.p.Demand(b.now).Limit != "sealing" {
 		t.Fatalf("it is limited by %s", b.p.Demand(b.now).Limit)
@@ -69,8 +69,8 @@ func TestACrawlGoesOnWithAnyNumberOfDamagedSpans(t *testing.T) {
 		if b.commit(); b.p.Demand(b.now).Limit == "sealing" {
 			t.Fatalf("it waits for %d damaged spans to be sealed", b.head.Position.Spans)
 		}
-		if b.commit(); b.p.log.spans.count >= shelfSpans || b.head.Position.Log[0].Length > 10<<10 {
-			t.Fatalf("it keeps %d spans in memory, and its checkpoint has %d bytes", b.p.log.spans.count, b.head.Position.Log[0].Length)
+		if b.commit(); b.p.commitLog.log.spans.count >= shelfSpans || b.head.Position.Log[0].Length > 10<<10 {
+			t.Fatalf("it keeps %d spans in memory, and its checkpoint has %d bytes", b.p.commitLog.log.spans.count, b.head.Position.Log[0].Length)
 		}
 		b.takeOver()
 	}
@@ -82,7 +82,7 @@ func TestACrawlGoesOnWithAnyNumberOfDamagedSpans(t *testing.T) {
 		t.Errorf("%d spans can be found: %v", len(found), err)
 	}
 	b.head.Gaps = nil
-	if b.commitSpans(1); len(b.p.log.shelves) > 0 {
+	if b.commitSpans(1); len(b.p.commitLog.log.shelves) > 0 {
 		t.Error("it keeps the shelves of a gap that has been sealed")
 	}
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // keepConsent takes the cookies that agreeing has set, in a browser or by the site's redirects.
-func (p *Partition) keepConsent(now time.Time, set cookies.List) {
+func (p *jars) keepConsent(now time.Time, set cookies.List) {
 	if len(set) == 0 {
 		return
 	}
@@ -26,7 +26,7 @@ func (p *Partition) keepConsent(now time.Time, set cookies.List) {
 }
 
 // passWall returns the details for the target of a redirect, which lies behind a notice if the redirect does.
-func (p *Partition) passWall(now time.Time, from crawl.Entry, result *wire.Result, target crawl.Details) crawl.Details {
+func (p *jars) passWall(now time.Time, from crawl.Entry, result *wire.Result, target crawl.Details) crawl.Details {
 	if !from.Details.IsBehindNotice() {
 		return target
 	}

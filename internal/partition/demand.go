@@ -17,24 +17,24 @@ import (
 func (p *Partition) Demand(now time.Time) *wire.Demand {
 	if p.mu.TryLock() {
 		defer p.mu.Unlock()
-		p.demand.Store(p.measureDemand(now))
+		p.commitLog.demand.Store(p.commitLog.measureDemand(now))
 	}
-	return proto.CloneOf(p.demand.Load())
+	return proto.CloneOf(p.commitLog.demand.Load())
 }
 
 // IsSlow reports whether the crawl's requests can outlast a short lease, as of its last demand. It waits for no lock.
 func (p *Partition) IsSlow() bool {
-	return p.demand.Load().GetLatencyS() > timing.SlowRequest.Seconds()
+	return p.commitLog.demand.Load().GetLatencyS() > timing.SlowRequest.Seconds()
 }
 
 // BackgroundTime is how long the frontier has computed by itself. It waits for no lock.
 func (p *Partition) BackgroundTime() time.Duration { return p.frontier.BackgroundTime() }
 
-func (p *Partition) measureDemand(now time.Time) *wire.Demand {
-	if p.closed {
+func (p *commitLog) measureDemand(now time.Time) *wire.Demand {
+	if *p.closed {
 		return nil
 	}
-	p.discountOutages(now) // A crawl that may not fetch can go without a Tick for long.
+	p.budget.discountOutages(now) // A crawl that may not fetch can go without a Tick for long.
 	p.chargeState()
 	p.frontier.Review()
 	p.robots.Trim()
@@ -50,21 +50,21 @@ func (p *Partition) measureDemand(now time.Time) *wire.Demand {
 	if limit := p.spec.Limits.MaxPages; limit != nil && d.Slots > float64(*limit-p.counts.Saved) {
 		d.Slots, why = float64(max(0, *limit-p.counts.Saved)), crawl.ByMaxPages
 	}
-	if p.frontierRoom() == 0 {
+	if p.budget.frontierRoom() == 0 {
 		why = crawl.ByMaxFrontier
 	}
-	if p.waitsForHosts(now) {
+	if p.hosts.waitsForHosts(now) {
 		why = crawl.ByHost
 	}
 	if p.renders.Len() > 0 && d.Pending == 0 {
 		why = crawl.ByRenderer
 	}
-	if now.Before(p.unrecorded) {
+	if now.Before(*p.unrecorded) {
 		why = crawl.ByDiskFull
 	}
 	d.Limit = string(cmp.Or(p.throttled(), why))
 	if d.Limit == string(crawl.ByHost) {
-		d.WaitingFor = p.awaitedURL()
+		d.WaitingFor = p.hosts.awaitedURL()
 	}
 	return d
 }

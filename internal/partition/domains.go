@@ -42,7 +42,7 @@ func limitsDomains(l crawl.Limits) bool {
 }
 
 // domainOf returns a host's domain, with the host's loans counted.
-func (p *Partition) domainOf(h *host) *domain {
+func (p *budget) domainOf(h *host) *domain {
 	all := &p.queue.domains
 	if h.domain == nil {
 		name := crawl.RegisteredDomain(h.name)
@@ -67,7 +67,7 @@ func (all *domains) countLent(h *host, lent int) {
 }
 
 // roomIn is roomAt for the limits of a domain.
-func (p *Partition) roomIn(d *domain) (room int64, reached crawl.Skip) {
+func (p *budget) roomIn(d *domain) (room int64, reached crawl.Skip) {
 	limits := &p.spec.Limits
 	if !limitsDomains(*limits) {
 		return plenty, ""
@@ -76,12 +76,12 @@ func (p *Partition) roomIn(d *domain) (room int64, reached crawl.Skip) {
 		return 0, ""
 	}
 	used, _ := p.frontier.UsedBy(d.usage)
-	b := budget{limits.MaxPagesPerDomain, limits.MaxBytesPerDomain, crawl.FailDomainPages, crawl.FailDomainBytes}
+	b := quota{limits.MaxPagesPerDomain, limits.MaxBytesPerDomain, crawl.FailDomainPages, crawl.FailDomainBytes}
 	return b.room(used, p.redirects.pagesIn[d.name], d.lent, limits.MaxBodyBytes)
 }
 
 // waitForDomain puts a host in its domain's line if that has no room, and otherwise takes it out. It reports which.
-func (p *Partition) waitForDomain(h *host) bool {
+func (p *budget) waitForDomain(h *host) bool {
 	if h.domain == nil {
 		return false
 	}
@@ -95,7 +95,7 @@ func (p *Partition) waitForDomain(h *host) bool {
 }
 
 // reviewDomains lets hosts out of their domains' lines. It returns when to look again, or zero.
-func (p *Partition) reviewDomains(now time.Time) time.Time {
+func (p *budget) reviewDomains(now time.Time) time.Time {
 	all := &p.queue.domains
 	if len(all.byName) == 0 {
 		return time.Time{}
@@ -119,7 +119,7 @@ func (p *Partition) reviewDomains(now time.Time) time.Time {
 			h := d.waiting[0]
 			if d.waiting[0], d.waiting = nil, d.waiting[1:]; h.waitsForDomain {
 				h.waitsForDomain, room = false, room-1
-				p.hostChanged(now, h)
+				p.hosts.hostChanged(now, h)
 			}
 		}
 		if len(d.waiting) == 0 {
@@ -133,7 +133,7 @@ func (p *Partition) reviewDomains(now time.Time) time.Time {
 }
 
 // leaveDomain is for a host that is being forgotten.
-func (p *Partition) leaveDomain(h *host) {
+func (p *budget) leaveDomain(h *host) {
 	all, d := &p.queue.domains, h.domain
 	if d == nil {
 		return

@@ -80,8 +80,8 @@ func TestLimitsForEachDomainBoundLinkFarmsExactlyThroughCrashes(t *testing.T) {
 				if position.Failed != left || position.Skips[name] != left || position.Warnings[0].Code != string(crawl.WarnDomainLimit) || position.Warnings[0].Count != left {
 					t.Errorf("%s: want %d links left out: %v", name, left, position)
 				}
-				if len(w.p.queue.domains.byName) > len(w.p.queue.hosts) {
-					t.Errorf("%s: %d domains have outlasted their hosts", name, len(w.p.queue.domains.byName))
+				if len(w.p.hosts.queue.domains.byName) > len(w.p.hosts.queue.hosts) {
+					t.Errorf("%s: %d domains have outlasted their hosts", name, len(w.p.hosts.queue.domains.byName))
 				}
 				t.Log(name, c, w.elapsed(), len(w.log))
 			})

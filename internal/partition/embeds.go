@@ -16,7 +16,7 @@ import (
 const maxEmbedders = 256
 
 // tellGate passes on what a visit has seen of its host.
-func (p *Partition) tellGate(now time.Time, host string, end *wire.VisitEnd) {
+func (p *hosts) tellGate(now time.Time, host string, end *wire.VisitEnd) {
 	if end.Address != "" {
 		p.table.Located(now, host, end.Address)
 	}
@@ -34,7 +34,7 @@ func (p *Partition) tellGate(now time.Time, host string, end *wire.VisitEnd) {
 //
 // An embed may have been found in another embed, as a font is in a third party's stylesheet. It
 // still counts for the page, so the partition remembers whose page last embedded each host.
-func (p *Partition) noteEmbed(now time.Time, h *host, e crawl.Entry, fetched bool) {
+func (p *hosts) noteEmbed(now time.Time, h *host, e crawl.Entry, fetched bool) {
 	if !e.IsEmbed() {
 		return
 	}
@@ -56,7 +56,7 @@ func (p *Partition) noteEmbed(now time.Time, h *host, e crawl.Entry, fetched boo
 
 // announceEmbed reports the first embed that waits at a third party. When many sites' do, one robots.txt
 // serves them all, and a host that nobody has asked yet need not first give each crawl a turn for that.
-func (p *Partition) announceEmbed(now time.Time, h *host) {
+func (p *hosts) announceEmbed(now time.Time, h *host) {
 	if h.announced || !h.thirdParty || h.ready == 0 {
 		return
 	}

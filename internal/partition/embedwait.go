@@ -28,7 +28,7 @@ func (w *embedWait) pause(now time.Time) {
 
 // isThirdParty reports whether a host that has just become known is another site's. The
 // crawl finds out otherwise if it comes to queue a URL there that is no embed.
-func (p *Partition) isThirdParty(name string) bool {
+func (p *budget) isThirdParty(name string) bool {
 	if p.terms.Scope.CoversHost(name) || p.frontier.Used(name).Pages > 0 {
 		return false
 	}
@@ -38,8 +38,8 @@ func (p *Partition) isThirdParty(name string) bool {
 
 // reviewEmbeds gives up the embeds that are left once embed_wait_s is over.
 // It returns when to look again, or zero.
-func (p *Partition) reviewEmbeds(now time.Time) time.Time {
-	q, w, limit := &p.queue, &p.embedWait, p.spec.Limits.EmbedWaitS
+func (p *budget) reviewEmbeds(now time.Time) time.Time {
+	q, w, limit := p.queue, &p.embedWait, p.spec.Limits.EmbedWaitS
 	w.pause(now)
 	hasOwn := q.ownHosts > 0 || q.window.own() > 0
 	if hasOwn {
@@ -60,28 +60,28 @@ func (p *Partition) reviewEmbeds(now time.Time) time.Time {
 	if p.embedWaitIsOver() && p.frontier.AllReported() {
 		for _, h := range q.hosts {
 			if h.thirdParty && h.trouble.GivenUp() == "" {
-				p.giveUp(now, h, crawl.FailEmbedWait)
+				p.triage.giveUp(now, h, crawl.FailEmbedWait)
 			}
 		}
 	}
 	return now.Add(reviewEvery)
 }
 
-func (p *Partition) embedWaitIsOver() bool {
+func (p *budget) embedWaitIsOver() bool {
 	limit := p.spec.Limits.EmbedWaitS
 	return limit != nil && p.embedWait.waited > time.Duration(*limit)*time.Second
 }
 
 // visitBegan and visitEnded keep the crawl's own requests and politeness out of the wait.
 // A probe is part of a host's trouble, and so counts.
-func (p *Partition) visitBegan(now time.Time, v *visit) {
+func (p *budget) visitBegan(now time.Time, v *visit) {
 	if v.fetching {
 		p.queue.fetching++
 		p.embedWait.pause(now)
 	}
 }
 
-func (p *Partition) visitEnded(v *visit, served bool) {
+func (p *budget) visitEnded(v *visit, served bool) {
 	if !v.fetching {
 		return
 	}

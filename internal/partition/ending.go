@@ -18,46 +18,38 @@ const (
 // sieveGrace is how much longer a suspended crawl is held while its links are counted.
 const sieveGrace = 5 * time.Second
 
-// A departure is how far the partition has come in leaving its holder.
-type departure struct {
-	handOver
-	commits commitTimes
-	stopBy  time.Time // when visits must have stopped; zero while the crawl goes on
-	closed  bool      // it takes no more results
-}
-
 // ending says how the partition should leave its holder, if it should.
-func (p *Partition) ending() (wire.Ending, string) {
+func (p *departure) ending() (wire.Ending, string) {
 	stats, limits := p.frontier.Stats(), p.spec.Limits
 	switch {
-	case !p.run, p.leaving && stats.Unsieved > 0: // the next holder counts those links, and then checks the limits
+	case !p.run, p.handOver.leaving && stats.Unsieved > 0: // the next holder counts those links, and then checks the limits
 		return wire.Ending_RELEASE, ""
 	case limits.MaxPages != nil && p.counts.Saved >= *limits.MaxPages:
 		return wire.Ending_FINISH, crawl.ReasonMaxPages
-	case p.hasNothingToFetch(stats) && len(p.lateLinks) == 0 && p.renders.Len() == 0 && p.rereads.Idle(stats) && !p.awaitsBacklog():
-		return wire.Ending_FINISH, p.finishReason()
+	case p.hasNothingToFetch(stats) && len(*p.lateLinks) == 0 && p.renders.Len() == 0 && p.rereads.Idle(stats) && !p.carryover.awaitsBacklog():
+		return wire.Ending_FINISH, p.budget.finishReason()
 	case limits.MaxFrontier != nil && stats.Pending-int64(len(p.redirects.awaited)) > *limits.MaxFrontier: // as shown: see discovered
 		return wire.Ending_PAUSE, crawl.ReasonMaxFrontier
-	case p.leaving:
+	case p.handOver.leaving:
 		return wire.Ending_RELEASE, ""
 	}
 	return wire.Ending_KEEP, ""
 }
 
 // hasNothingToFetch also holds if a limit has left only checks that were kept for last.
-func (p *Partition) hasNothingToFetch(stats frontier.Stats) bool {
+func (p *departure) hasNothingToFetch(stats frontier.Stats) bool {
 	last := len(p.redirects.last)
-	return stats.Exhausted || p.limits.reached != "" && !stats.Reviewing && last == p.redirects.items() && p.onlyRedirectsAreLeft()
+	return stats.Exhausted || p.limits.reached != "" && !stats.Reviewing && last == p.redirects.items() && p.chains.onlyRedirectsAreLeft()
 }
 
 // checkEnding begins to stop the visits if the partition should leave its holder, or lets them
 // go on if it no longer should. It reports whether the last commit may be made now.
-func (p *Partition) checkEnding(now time.Time) (stopped bool) {
+func (p *departure) checkEnding(now time.Time) (stopped bool) {
 	if p.closed {
 		return false
 	}
-	p.reviewWatchBacklog(now)
-	p.reviewRedirects(now)
+	p.carryover.reviewWatchBacklog(now)
+	p.chains.reviewRedirects(now)
 	p.reviewHandOver(now)
 	ending, _ := p.ending()
 	unsieved := p.hurrySieve(ending)
@@ -70,13 +62,13 @@ func (p *Partition) checkEnding(now time.Time) (stopped bool) {
 	}
 	if p.stopBy.IsZero() {
 		p.stopBy = now.Add(suspendGrace)
-		if p.leaving {
+		if p.handOver.leaving {
 			p.stopBy = now.Add(handOverGrace)
 		}
-		p.recallAll()
+		p.lender.recallAll()
 	}
 	stopped = ending == wire.Ending_FINISH || p.queue.lent == 0 || !now.Before(p.stopBy)
-	if unsieved && !p.leaving {
+	if unsieved && !p.handOver.leaving {
 		// Nobody will check the remaining links after this commit, so wait until they are
 		// counted. Only a suspension or a cancel has a deadline for that, since its user is waiting.
 		stopped = !p.run && !now.Before(p.stopBy.Add(sieveGrace))
@@ -90,16 +82,16 @@ func (p *Partition) checkEnding(now time.Time) (stopped bool) {
 // hurrySieve reports whether links are unsieved, and hurries them if the crawl is
 // ending, or if they could take it past max_frontier. Those that wait behind
 // unread seeds are not worth waiting for, as that can take minutes.
-func (p *Partition) hurrySieve(ending wire.Ending) (unsieved bool) {
+func (p *departure) hurrySieve(ending wire.Ending) (unsieved bool) {
 	stats := p.frontier.Stats()
-	if stats.Unsieved > 0 && (ending != wire.Ending_KEEP && !p.leaving || p.frontierRoom() == 0) {
+	if stats.Unsieved > 0 && (ending != wire.Ending_KEEP && !p.handOver.leaving || p.budget.frontierRoom() == 0) {
 		p.frontier.Hurry()
 	}
-	return stats.Unsieved > 0 && (!stats.Unread || ending == wire.Ending_FINISH && p.hurryEmbeds())
+	return stats.Unsieved > 0 && (!stats.Unread || ending == wire.Ending_FINISH && p.budget.hurryEmbeds())
 }
 
 // listedURLs returns how many different seeds the unread lists have at least. A crawl that stops need not read them to say so.
-func (p *Partition) listedURLs() (n int64) {
+func (p *departure) listedURLs() (n int64) {
 	for _, list := range p.lists {
 		if p.frontier.SeedsRead() < list.First+list.Seeds {
 			n = max(n, list.Distinct-p.spec.Retry.Listed) // Lists may overlap.

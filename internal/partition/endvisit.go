@@ -14,7 +14,7 @@ import (
 const abortMargin = 700 * time.Millisecond
 
 // takeBack removes a task from its loan. It returns nil if it is not there.
-func (p *Partition) takeBack(l *loan, id int64) *task {
+func (p *lender) takeBack(l *loan, id int64) *task {
 	t := l.tasks[id]
 	if t == nil {
 		return nil
@@ -35,12 +35,12 @@ func (p *Partition) takeBack(l *loan, id int64) *task {
 func (p *Partition) EndVisit(now time.Time, end *wire.VisitEnd) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.endVisit(now, p.local, end)
-	p.checkEnding(now)
+	p.lender.endVisit(now, p.lender.local, end)
+	p.departure.checkEnding(now)
 	p.cfg.Wake()
 }
 
-func (p *Partition) endVisit(now time.Time, l *loan, end *wire.VisitEnd) {
+func (p *lender) endVisit(now time.Time, l *loan, end *wire.VisitEnd) {
 	v := l.visits[end.Visit]
 	if v == nil {
 		return
@@ -48,19 +48,19 @@ func (p *Partition) endVisit(now time.Time, l *loan, end *wire.VisitEnd) {
 	delete(l.visits, v.id)
 	delete(p.queue.turns, v.turn)
 	for _, saved := range end.InDoubt {
-		if !p.closed {
-			p.addOwnRecord(recordOfDoubt(capture.Provenance{Entry: EntryOf(saved), Lease: p.lease, SignedIn: p.terms.SignedIn}, now))
-			p.warn(crawl.WarnSurplusAnswer, 1, saved.Url)
+		if !*p.closed {
+			p.tally.addOwnRecord(recordOfDoubt(capture.Provenance{Entry: EntryOf(saved), Lease: p.lease, SignedIn: p.terms.SignedIn}, now))
+			p.tally.warn(crawl.WarnSurplusAnswer, 1, saved.Url)
 		}
 	}
 
-	h := p.host(now, v.turn.Host)
+	h := p.hosts.host(now, v.turn.Host)
 	h.trouble.End(v.Visit)
 	h.visits = slices.DeleteFunc(h.visits, func(other *visit) bool { return other == v })
 	tried := min(int(end.Tried), len(v.tasks))
-	p.visitEnded(v, tried > 0 && (end.Failure == nil || tried > 1))
+	p.budget.visitEnded(v, tried > 0 && (end.Failure == nil || tried > 1))
 	unsent := tried
-	if end.Failure != nil && !end.Failure.HasResult && !p.closed {
+	if end.Failure != nil && !end.Failure.HasResult && !*p.closed {
 		unsent++
 	}
 	for i := unsent; i < len(v.tasks); i++ {
@@ -79,14 +79,14 @@ func (p *Partition) endVisit(now time.Time, l *loan, end *wire.VisitEnd) {
 		h.addPage(h.spare)
 		h.spare = nil
 	}
-	if !p.closed {
-		p.applyOutcomes(now, h, v, tried, end)
+	if !*p.closed {
+		p.triage.applyOutcomes(now, h, v, tried, end)
 	}
 	asked := int(end.Tried)+len(end.Answers) > 0 || end.Aborted || end.Failure != nil
 	if f := end.Failure; f.GetUnsent() && (end.Tried == 0 || end.Tried == 1 && f.HasResult) {
 		asked = false // The host needs no rest from a request that it never got.
 	}
-	p.hostChanged(now, h) // before the turn ends, so that the crawl keeps its place at a shared host
+	p.hosts.hostChanged(now, h) // before the turn ends, so that the crawl keeps its place at a shared host
 
 	var lastEnd time.Time
 	if asked {
@@ -105,7 +105,7 @@ func (p *Partition) endVisit(now time.Time, l *loan, end *wire.VisitEnd) {
 	if end.LatencyNs > 0 {
 		p.table.Observe(now, h.name, time.Duration(end.LatencyNs))
 	}
-	p.tellGate(now, h.name, end)
+	p.hosts.tellGate(now, h.name, end)
 	v.noteRest(end, tried)
 	p.table.End(now, v.turn, lastEnd)
 }

@@ -35,12 +35,12 @@ type exclusions struct {
 }
 
 // excludedAtOnce matches a URL against the exclusions, if there are steps left for that.
-func (p *Partition) excludedAtOnce(url string) (excluded, known bool) {
+func (p *permits) excludedAtOnce(url string) (excluded, known bool) {
 	return crawl.Matcher{Cache: p.cfg.Patterns}.MatchWithin(&p.exclusions.steps, p.terms.Scope.Exclusions(), []byte(url))
 }
 
 // checkExcluded gives a page up if it is excluded. It postpones one of which that is not known yet.
-func (p *Partition) checkExcluded(now time.Time, t *task) verdict {
+func (p *permits) checkExcluded(now time.Time, t *task) verdict {
 	excluded, known := t.excluded, t.checkedUnder == p.terms.Scope.Exclusions().ID()
 	if !known {
 		excluded, known = p.excludedAtOnce(t.item.URL)
@@ -54,14 +54,14 @@ func (p *Partition) checkExcluded(now time.Time, t *task) verdict {
 		if way := p.rereads.BestWay(t.item.Entry); way.IsSeed() && !way.IsTarget() && t.lookup == nil && t.checkKey == 0 {
 			p.frontier.SetAside(way)
 		}
-		p.fail(now, t, crawl.FailExcluded, "")
+		p.tally.fail(now, t, crawl.FailExcluded, "")
 		return givenUp
 	}
 	return allowed
 }
 
 // seemsExcluded matches a URL outside any visit. If that takes more than a visit's steps, it leaves the URL to checkExcluded.
-func (p *Partition) seemsExcluded(url string) (excluded bool, steps int) {
+func (p *permits) seemsExcluded(url string) (excluded bool, steps int) {
 	left := stepsPerVisit
 	excluded, known := crawl.Matcher{Cache: p.cfg.Patterns}.MatchWithin(&left, p.terms.Scope.Exclusions(), []byte(url))
 	if !known {
@@ -71,7 +71,7 @@ func (p *Partition) seemsExcluded(url string) (excluded bool, steps int) {
 }
 
 // reviewExcludedSeeds brings back some of the seeds whose exclusion has been lifted. It returns when to go on, or zero.
-func (p *Partition) reviewExcludedSeeds(now time.Time) time.Time {
+func (p *permits) reviewExcludedSeeds(now time.Time) time.Time {
 	stats, e := p.frontier.Stats(), &p.exclusions
 	if !stats.Reviewing {
 		return time.Time{}
@@ -92,7 +92,7 @@ func (p *Partition) reviewExcludedSeeds(now time.Time) time.Time {
 }
 
 // awaitCheck makes a host wait for CheckExclusions. Unless rules is nil, that matches its pages against them too.
-func (p *Partition) awaitCheck(h *host, rules *robotstxt.Entry) {
+func (p *permits) awaitCheck(h *host, rules *robotstxt.Entry) {
 	if h.rules == nil && rules != nil {
 		h.rules = rules
 		p.exclusions.rulesBytes += rules.Size()
@@ -146,15 +146,15 @@ func (p *Partition) CheckExclusions(clock func() time.Time, matcher crawl.Matche
 func (p *Partition) nextUnchecked(now time.Time) *check {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	e := &p.exclusions
-	if len(e.waiting) == 0 || p.closed {
+	e := &p.permits.exclusions
+	if len(e.waiting) == 0 || p.departure.closed {
 		e.checking = false
 		return nil
 	}
 	h := e.waiting[0]
 	e.waiting = e.waiting[1:]
-	if e.sweeping && p.mayTakeAhead() && p.queue.hosts[h.name] == h {
-		p.takeFromFrontier(now, h, maxFailedAtOnce)
+	if e.sweeping && p.hosts.mayTakeAhead() && p.hosts.queue.hosts[h.name] == h {
+		p.hosts.takeFromFrontier(now, h, maxFailedAtOnce)
 	}
 	c := &check{host: h, patterns: p.terms.Scope.Exclusions(), rules: h.rules, allows: map[*task]bool{}}
 	for _, t := range h.pages[:min(len(h.pages), maxFailedAtOnce)] {
@@ -171,7 +171,7 @@ func (p *Partition) nextUnchecked(now time.Time) *check {
 func (p *Partition) noteChecked(now time.Time, c *check) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	h, e := c.host, &p.exclusions
+	h, e := c.host, &p.permits.exclusions
 	for i, t := range c.tasks {
 		t.checkedUnder, t.excluded, e.sweeping = c.patterns.ID(), c.excluded[i], c.excluded[i]
 	}
@@ -179,20 +179,20 @@ func (p *Partition) noteChecked(now time.Time, c *check) {
 	if c.rules != nil {
 		h.rules, e.rulesBytes = nil, e.rulesBytes-c.rules.Size()
 	} else if h.rules != nil { // They came during this check.
-		p.awaitCheck(h, nil)
+		p.permits.awaitCheck(h, nil)
 	}
 	p.cfg.Wake()
-	if p.closed || p.queue.hosts[h.name] != h {
+	if p.departure.closed || p.hosts.queue.hosts[h.name] != h {
 		return
 	}
 	h.pages = slices.DeleteFunc(h.pages, func(t *task) bool {
 		allows, checked := c.allows[t]
-		if !checked || !p.robotsBind(t.item.Entry) || !c.rules.Serves(t.item.Entry) {
+		if !checked || !p.permits.robotsBind(t.item.Entry) || !c.rules.Serves(t.item.Entry) {
 			return false
 		}
 		e.sweeping = !allows || t.excluded
-		return p.applyRobots(now, t, c.rules, allows) == givenUp
+		return p.permits.applyRobots(now, t, c.rules, allows) == givenUp
 	})
-	p.hostChanged(now, h)
-	p.checkEnding(now) // Those may have been the last URLs.
+	p.hosts.hostChanged(now, h)
+	p.departure.checkEnding(now) // Those may have been the last URLs.
 }

@@ -20,8 +20,8 @@ func TestCostlyExclusionsAreMatchedOutsideLendAndStillHold(t *testing.T) {
 		}
 	})
 	b.advance(time.Second)
-	if b.visit() || b.p.counts.Failed > 0 || len(b.p.exclusions.waiting) != 3 {
-		t.Fatalf("Lend did the matching itself: %d failed, and %d hosts wait", b.p.counts.Failed, len(b.p.exclusions.waiting))
+	if b.visit() || b.p.counts.Failed > 0 || len(b.p.permits.exclusions.waiting) != 3 {
+		t.Fatalf("Lend did the matching itself: %d failed, and %d hosts wait", b.p.counts.Failed, len(b.p.permits.exclusions.waiting))
 	}
 	b.runToEnd()
 	if end := b.head.Position; end.Saved != 11 || end.Skips[string(crawl.FailExcluded)] != seeds-11 {
@@ -43,7 +43,7 @@ func TestCostlyRobotsRulesAreMatchedOutsideLendAndStillHold(t *testing.T) {
 	b.advance(time.Second)
 	for b.visit() {
 	}
-	if e := b.p.exclusions; b.p.counts.Failed+b.p.counts.Saved > 0 || len(e.waiting) == 0 || len(e.waiting) > 3 {
+	if e := b.p.permits.exclusions; b.p.counts.Failed+b.p.counts.Saved > 0 || len(e.waiting) == 0 || len(e.waiting) > 3 {
 		t.Fatalf("without a turn at the CPU the counts are %v, and %d hosts wait with their rules", b.p.counts, len(e.waiting))
 	}
 	b.runToEnd()

@@ -8,13 +8,13 @@ import (
 )
 
 // isEmbed reports whether those rules exempt a URL. A retry's guests were embeds, unless a pattern may have let them in.
-func (p *Partition) isEmbed(e crawl.Entry) bool {
+func (p *budget) isEmbed(e crawl.Entry) bool {
 	r := &p.spec.Retry
 	return e.IsEmbed() || r.WasEmbed(e) && (r.Scoped > 0 || len(p.spec.Scope.Include) == 0)
 }
 
 // exemptAsEmbed has the URL of a link that was stopped fetched after all, if any page embeds it. That costs a key.
-func (p *Partition) exemptAsEmbed(e crawl.Entry) {
+func (p *budget) exemptAsEmbed(e crawl.Entry) {
 	if !e.IsEmbed() {
 		p.frontier.Dropped(e)
 	}

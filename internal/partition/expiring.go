@@ -71,7 +71,7 @@ func (s *signingSites) add(now time.Time, name string) *signingSite {
 
 // checkExpiring postpones a page of a signing site, if the visit has a request already or the site's files wait elsewhere.
 // Requests that go first are never postponed, so two sites cannot wait for each other.
-func (p *Partition) checkExpiring(now time.Time, t *task, chosen int) verdict {
+func (p *results) checkExpiring(now time.Time, t *task, chosen int) verdict {
 	site := p.signing[t.host.name]
 	if site == nil || !now.Before(site.until) || t.goesFirst() || t.item.IsScout() || !t.failures.IsNew() {
 		return allowed

@@ -65,7 +65,7 @@ func (b *failingBench) render(job *wire.RenderJob) *wire.RenderReply {
 func (b *failingBench) step() {
 	time.Sleep(100 * time.Millisecond)
 	b.stepMissing()
-	use := b.p.renders.Use()
+	use := b.p.intake.renders.Use()
 	if use.OpenPages > rendering.MaxOpenPages || use.Jobs > 1 && use.JobBytes > rendering.MaxAwaitingBytes || use.PutBackBytes > 2*rendering.MaxAwaitingBytes {
 		b.t.Fatalf("%d pages are open, their jobs have %d bytes, and other pages remember %d", use.OpenPages, use.JobBytes, use.PutBackBytes)
 	}

@@ -18,11 +18,11 @@ func (l *lateLinks) follow() {
 }
 
 // plantLateLinks reports whether a failpoint has taken the page's links.
-func (p *Partition) plantLateLinks(t *task, result *wire.Result) bool {
+func (p *intake) plantLateLinks(t *task, result *wire.Result) bool {
 	// In the lab's workload, only the first 24 pages have new links, and later pages link back, which hides the loss of all but the last.
 	// So the links of all pages after the first 20 wait until the queue is empty, which takes longer than the workers live.
 	if failpoint.On("links-in-next-commit") || failpoint.On("links-at-the-end") && p.counts.Saved >= 20 {
-		p.lateLinks = append(p.lateLinks, func() { p.chargeLimits(t, result, p.follow(t.item.Entry, result)) })
+		p.lateLinks = append(p.lateLinks, func() { p.budget.chargeLimits(t, result, p.follow(t.item.Entry, result)) })
 		return true
 	}
 	return false

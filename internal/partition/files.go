@@ -62,23 +62,23 @@ func (f *linkedFiles) settle(e crawl.Entry) {
 }
 
 // dropFile gives up a linked file or a tile that lies beyond a limit. It leaves no record, since there may be millions.
-func (p *Partition) dropFile(t *task, why crawl.Skip, warning crawl.WarningCode) {
-	p.settle(t)
-	p.exemptAsEmbed(t.item.Entry)
+func (p *intake) dropFile(t *task, why crawl.Skip, warning crawl.WarningCode) {
+	p.chains.settle(t)
+	p.budget.exemptAsEmbed(t.item.Entry)
 	p.backlog.notes.dropLink(t.item.Entry, p.spec.Collection != "")
 	p.backlog.rounds.close(t.host.name)
 	p.counts.Failed++
 	p.counts.Skips[string(why)]++
-	p.warn(warning, 1, t.item.URL)
+	p.tally.warn(warning, 1, t.item.URL)
 	var file leftout.Tally
 	file.Count([]byte(t.host.name), string(why), 1)
 	p.noteLeftOut(file, "")
 }
 
 // noteLeftOut lists links for the report, and warns of the files among them. The example is a page that has some.
-func (p *Partition) noteLeftOut(links leftout.Tally, example string) {
+func (p *intake) noteLeftOut(links leftout.Tally, example string) {
 	p.counts.LeftOut = leftout.Merge(p.counts.LeftOut, links)
 	if n := links.Sum(crawl.LeftOutFile); n > 0 {
-		p.warn(crawl.WarnFilesLeftOut, n, example)
+		p.tally.warn(crawl.WarnFilesLeftOut, n, example)
 	}
 }

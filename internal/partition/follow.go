@@ -16,14 +16,14 @@ import (
 const maxAddedSeedBytes = 2 << 20
 
 // follow takes the links in the text of a page that is being saved, and returns how many of them are new, or may be.
-func (p *Partition) follow(e crawl.Entry, result *wire.Result) int64 {
-	added := p.addLinks(p.judge(e.InCharset(result.Charset), result, result.Links))
+func (p *intake) follow(e crawl.Entry, result *wire.Result) int64 {
+	added := p.addLinks(p.results.judge(e.InCharset(result.Charset), result, result.Links))
 	p.noteUnfollowed(e, result)
 	return added
 }
 
 // noteUnfollowed remembers what a page could add under a better rank or a wider scope.
-func (p *Partition) noteUnfollowed(e crawl.Entry, result *wire.Result) {
+func (p *intake) noteUnfollowed(e crawl.Entry, result *wire.Result) {
 	p.frontier.LeaveOut(result.TooDeep)
 	left := p.leftOut(e, result.Skips)
 	if result.Status/100 == 3 && !hasTarget(result) {
@@ -31,13 +31,13 @@ func (p *Partition) noteUnfollowed(e crawl.Entry, result *wire.Result) {
 	}
 	p.rereads.Saved(e, result.Task, left)
 	// The sitemaps in a robots.txt are links of the best page at its origin.
-	if mayImprove := e.IsSeed() || p.spec.Scope.MindsDepth(); mayImprove && p.obeysRobots() && e.WantsSitemaps() && !e.IsPassed() {
+	if mayImprove := e.IsSeed() || p.spec.Scope.MindsDepth(); mayImprove && p.permits.obeysRobots() && e.WantsSitemaps() && !e.IsPassed() {
 		p.frontier.NoteFetched(e, weburl.Origin(e.URL)+robotsPath)
 	}
 }
 
 // leftOut returns why a page, which has these skips, may have more links than were followed.
-func (p *Partition) leftOut(e crawl.Entry, skips map[string]int64) reread.LeftOut {
+func (p *intake) leftOut(e crawl.Entry, skips map[string]int64) reread.LeftOut {
 	limit := p.spec.Scope.MaxDepth
 	return reread.LeftOut{
 		Outside:  skips[string(crawl.SkipScope)] > 0 && (limit == nil || *limit > 0),
@@ -47,7 +47,7 @@ func (p *Partition) leftOut(e crawl.Entry, skips map[string]int64) reread.LeftOu
 }
 
 // addLinks returns how many of a page's links are new, or may be.
-func (p *Partition) addLinks(from crawl.Entry, links crawl.Links) int64 {
+func (p *intake) addLinks(from crawl.Entry, links crawl.Links) int64 {
 	links, tiles := p.fitTiles(from, links)
 	added := p.frontier.Add(from, p.vetLinks(from, links))
 	p.tiles += tileCount(min(tiles, added))
@@ -58,9 +58,9 @@ func (p *Partition) addLinks(from crawl.Entry, links crawl.Links) int64 {
 }
 
 // vetLinks widens the scope by a seed's redirects, and returns the links that are for the frontier.
-func (p *Partition) vetLinks(from crawl.Entry, links crawl.Links) crawl.Links {
+func (p *intake) vetLinks(from crawl.Entry, links crawl.Links) crawl.Links {
 	links = filesLast(p.redirects.markChecks(links))
-	isSeed, obeys := from.IsSeed(), p.obeysRobots()
+	isSeed, obeys := from.IsSeed(), p.permits.obeysRobots()
 	if !isSeed && !obeys {
 		return links
 	}
@@ -93,7 +93,7 @@ func isRobotsFile[URL string | []byte](url URL) bool {
 }
 
 // addSeed widens the scope by the URL to which a seed has moved.
-func (p *Partition) addSeed(seed crawl.Entry, url string) {
+func (p *intake) addSeed(seed crawl.Entry, url string) {
 	if r := &p.spec.Retry; p.spec.IsRetry() && (!r.WasSeed(seed) || !r.HasScopeFor(seed) || p.addedSeedBytes+len(url) > maxAddedSeedBytes) {
 		return // Its frontier keeps a scope only if it has had one from the start.
 	}
@@ -109,7 +109,7 @@ func (p *Partition) addSeed(seed crawl.Entry, url string) {
 		p.changes.seeds = append(p.changes.seeds, url)
 		p.terms = wider
 		p.seedAdded()
-		p.rereads.Outdate(p.lastID)
+		p.rereads.Outdate(*p.lastID)
 	}
 	if p.addedSeedBytes > maxAddedSeedBytes {
 		p.terms = p.terms.withLists()
@@ -118,16 +118,16 @@ func (p *Partition) addSeed(seed crawl.Entry, url string) {
 }
 
 // warnOfFolder is apart from addSeed, which sees the target of a held redirect twice.
-func (p *Partition) warnOfFolder(seed string, links crawl.Links) {
+func (p *intake) warnOfFolder(seed string, links crawl.Links) {
 	for link := range links.Each() {
 		if link.Hop == crawl.HopRedirect && p.terms.Scope.MovesToFolder(seed, string(link.URL)) {
-			p.warn(crawl.WarnSeedInFolder, 1, seed)
+			p.tally.warn(crawl.WarnSeedInFolder, 1, seed)
 		}
 	}
 }
 
 // seedAdded has the links brought back that lead into the scope's new part. In a scope of pages, that is only the seed itself.
-func (p *Partition) seedAdded() {
+func (p *intake) seedAdded() {
 	if p.spec.Scope.Kind != crawl.ScopePage && !p.spec.IsRetry() {
 		p.rereads.SeedAdded(p.renders.Len() > 0)
 	}

@@ -200,7 +200,7 @@ func TestARetryAsksForNoPageWhileItCannotReadRobots(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const outage = 30 * time.Second
 		w := newTroubledWeb(t, 1, 50, func(s *crawl.Spec) { s.Politeness.Robots = crawl.RobotsObey })
-		w.p.history.controls.Inherit([]crawl.Served{{URL: "http://h0.test/saved", IsPage: true}})
+		w.p.triage.history.controls.Inherit([]crawl.Served{{URL: "http://h0.test/saved", IsPage: true}})
 		w.site = withPrintViews(1)
 		w.status = func(url string, at time.Duration) int {
 			if at < outage && !strings.HasSuffix(url, robotsPath) {

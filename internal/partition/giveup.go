@@ -18,7 +18,7 @@ const concludeEvery = 100 * time.Millisecond
 // timeout bounds a task's fetch, unless it is zero. An embed's host that has never answered gets only its patience for
 // robots.txt, since those that hang would keep the crawl's slots. One that may only be slow gets its time at the end.
 // Any other last probe that follows at once is short, since the whole crawl is waiting for it.
-func (p *Partition) timeout(now time.Time, t *task) time.Duration {
+func (p *triage) timeout(now time.Time, t *task) time.Duration {
 	switch l, h := t.lookup, &t.host.trouble; {
 	case l == nil || p.history.hasAnswered(l.origin):
 	case l.page.IsEmbed() && h.AwaitsSlowAnswer():
@@ -31,24 +31,24 @@ func (p *Partition) timeout(now time.Time, t *task) time.Duration {
 }
 
 // onlyOverdueAreLeft reports whether hosts may be given up, unless the frontier has others that it has yet to report.
-func (p *Partition) onlyOverdueAreLeft() bool {
-	q := &p.queue
-	return q.inPhase[working]+q.inPhase[resting] == 0 && q.window.unfinished() == 0 && !p.webDown()
+func (p *triage) onlyOverdueAreLeft() bool {
+	q := p.queue
+	return q.inPhase[working]+q.inPhase[resting] == 0 && q.window.unfinished() == 0 && !p.budget.webDown()
 }
 
 // reviewOverdue gives up overdue hosts if the crawl has nothing else to do. Otherwise it lets them be probed.
 // It returns when to look again, or zero.
-func (p *Partition) reviewOverdue(now time.Time) time.Time {
-	q := &p.queue
+func (p *triage) reviewOverdue(now time.Time) time.Time {
+	q := p.queue
 	if len(q.overdue) == 0 || !p.stopBy.IsZero() {
 		return time.Time{}
 	}
-	if p.webDown() {
+	if p.budget.webDown() {
 		q.webDownAt = now
 	}
 	if !p.onlyOverdueAreLeft() {
 		for len(q.overdue) > 0 && !q.overdue.next().After(now) {
-			p.hostChanged(now, q.overdue[0])
+			p.hosts.hostChanged(now, q.overdue[0])
 		}
 		return now.Add(reviewEvery) // Nothing says when the web is back.
 	}
@@ -66,8 +66,8 @@ func (p *Partition) reviewOverdue(now time.Time) time.Time {
 
 // concludeOverdue gives a host its last probe, or gives it up after that. The holder must have reached the web just
 // before that probe and again after it, since a short cut of our own route can go unnoticed. It reports false if it must wait.
-func (p *Partition) concludeOverdue(now time.Time, h *host) bool {
-	q := &p.queue
+func (p *triage) concludeOverdue(now time.Time, h *host) bool {
+	q := p.queue
 	reachedSince := func(then time.Time) bool { return p.cfg.WebReachedSince == nil || p.cfg.WebReachedSince(then, h.name) }
 	ending := h.trouble.Ending(trouble.Surroundings{
 		HasNew: h.newPages() > 0 || h.loading, HasSaved: p.counts.Saved > 0, AnsweredAt: q.answeredAt, WebDownAt: q.webDownAt,
@@ -80,29 +80,29 @@ func (p *Partition) concludeOverdue(now time.Time, h *host) bool {
 			return false
 		}
 		h.trouble.GrantLastProbe(now)
-		p.hostChanged(now, h)
+		p.hosts.hostChanged(now, h)
 	case now.Before(q.troubledAt.Add(timing.WebDownWithin)), !reachedSince(h.trouble.FailedAt()):
 		return false
 	default:
-		p.leaveBacklog(h.name, h.trouble.HasFailedAt)
+		p.carryover.leaveBacklog(h.name, h.trouble.HasFailedAt)
 		p.giveUp(now, h, crawl.FailHost)
 	}
 	return true
 }
 
 // giveUp has refresh fail the host's URLs, a few at a time.
-func (p *Partition) giveUp(now time.Time, h *host, why crawl.Skip) {
+func (p *triage) giveUp(now time.Time, h *host, why crawl.Skip) {
 	h.trouble.GiveUp(why)
 	if why == crawl.FailEmbedWait {
-		p.cancelLookups(now, h)
+		p.permits.cancelLookups(now, h)
 	}
-	p.hostChanged(now, h)
+	p.hosts.hostChanged(now, h)
 }
 
 // abandonURLs fails some of the URLs of a host that was given up, and returns how many.
 // It ends at a URL that the reason does not cover, which gets its own chance.
-func (p *Partition) abandonURLs(now time.Time, h *host) (abandoned int) {
-	p.takeFromFrontier(now, h, maxFailedAtOnce)
+func (p *triage) abandonURLs(now time.Time, h *host) (abandoned int) {
+	p.hosts.takeFromFrontier(now, h, maxFailedAtOnce)
 	left := 0
 	for _, list := range h.lists() {
 		*list = slices.DeleteFunc(*list, func(t *task) bool {
@@ -111,7 +111,7 @@ func (p *Partition) abandonURLs(now time.Time, h *host) (abandoned int) {
 			}
 			abandoned++
 			p.backlog.rounds.close(weburl.Origin(t.item.URL))
-			p.fail(now, t, h.trouble.GivenUp(), h.trouble.LatestFailure())
+			p.tally.fail(now, t, h.trouble.GivenUp(), h.trouble.LatestFailure())
 			return true
 		})
 		left += len(*list)

@@ -55,8 +55,8 @@ func (c *commitTimes) late(now time.Time, by time.Duration) bool {
 func (p *Partition) HandOver(now time.Time, successor string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.wanted, p.successor = true, successor
-	p.checkEnding(now)
+	p.departure.handOver.wanted, p.departure.handOver.successor = true, successor
+	p.departure.checkEnding(now)
 	p.cfg.Wake()
 }
 
@@ -64,34 +64,34 @@ func (p *Partition) HandOver(now time.Time, successor string) {
 func (p *Partition) CommitHangs(now time.Time) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.commits.late(now, hangsAfter)
+	return p.departure.commits.late(now, hangsAfter)
 }
 
 // reviewHandOver decides whether the visits should wind down just now.
-func (p *Partition) reviewHandOver(now time.Time) {
+func (p *departure) reviewHandOver(now time.Time) {
 	switch {
-	case !p.wanted:
-	case !p.leaving:
-		maps.DeleteFunc(p.unstored, func(task int64, l *loan) bool { return l.tasks[task] == nil })
-		p.leaving = len(p.unstored) == 0 && !p.commits.late(now, handOverPoll) && !p.hasSilentBorrower(now)
+	case !p.handOver.wanted:
+	case !p.handOver.leaving:
+		maps.DeleteFunc(p.handOver.unstored, func(task int64, l *loan) bool { return l.tasks[task] == nil })
+		p.handOver.leaving = len(p.handOver.unstored) == 0 && !p.commits.late(now, handOverPoll) && !p.hasSilentBorrower(now)
 	case p.commits.late(now, hangsAfter), p.hasSilentBorrower(now):
-		p.attempt = attempt{}
+		p.handOver.attempt = attempt{}
 	case len(p.queue.turns) > 0:
-	case p.quietSince.IsZero():
-		p.quietSince = now
-	case p.queue.lent > len(p.local.tasks) && now.Sub(p.quietSince) > 2*p.commits.usual+hangsAfter<<p.borrowersHung:
-		p.attempt, p.unstored = attempt{}, map[int64]*loan{}
-		p.borrowersHung++
+	case p.handOver.quietSince.IsZero():
+		p.handOver.quietSince = now
+	case p.queue.lent > len(p.local.tasks) && now.Sub(p.handOver.quietSince) > 2*p.commits.usual+hangsAfter<<p.handOver.borrowersHung:
+		p.handOver.attempt, p.handOver.unstored = attempt{}, map[int64]*loan{}
+		p.handOver.borrowersHung++
 		for _, l := range p.loans {
 			for task := range l.tasks {
-				p.unstored[task] = l
+				p.handOver.unstored[task] = l
 			}
 		}
 	}
 }
 
 // hasSilentBorrower reports whether winding down would probably have to wait for a loan to expire.
-func (p *Partition) hasSilentBorrower(now time.Time) bool {
+func (p *departure) hasSilentBorrower(now time.Time) bool {
 	for _, l := range p.loans {
 		if len(l.tasks) > 0 && now.Sub(l.heard) > timing.ExchangeEvery*3/2 {
 			return true
@@ -101,17 +101,17 @@ func (p *Partition) hasSilentBorrower(now time.Time) bool {
 }
 
 // savesFirst reports whether the commit that could be the last should only save a hand-over's pages.
-func (p *Partition) savesFirst() bool {
-	first := p.releases() && !p.saved && p.hasResults()
-	p.saved = p.saved || first
+func (p *departure) savesFirst() bool {
+	first := p.releases() && !p.handOver.saved && p.hasResults()
+	p.handOver.saved = p.handOver.saved || first
 	return first
 }
 
 // releases reports whether a running crawl's partition is leaving for another holder. That one can
 // redo what the frontier has done in the background, so only results are worth a wait for the store.
-func (p *Partition) releases() bool {
+func (p *departure) releases() bool {
 	ending, _ := p.ending()
-	return p.leaving && p.run && ending == wire.Ending_RELEASE
+	return p.handOver.leaving && p.run && ending == wire.Ending_RELEASE
 }
 
-func (p *Partition) hasResults() bool { return p.changes.results > 0 || p.changes.bytes > 0 }
+func (p *departure) hasResults() bool { return p.changes.results > 0 || p.changes.bytes > 0 }

@@ -26,14 +26,14 @@ type hostTest struct {
 }
 
 // chooseTest returns the test that is due at a host, or nil.
-func (p *Partition) chooseTest(now time.Time, h *host, turn *gate.Turn) *hostTest {
+func (p *triage) chooseTest(now time.Time, h *host, turn *gate.Turn) *hostTest {
 	plan := h.plan(now)
 	if plan.Test == trouble.NoTest || turn.EmbedsOnly {
 		return nil
 	}
 	t := h.trouble.Retries[plan.Retry]
 	if rules := p.robots.Get(weburl.Origin(t.item.URL)); rules != nil {
-		p.obeyDelay(now, h, rules) // This may be a new holder's first request.
+		p.permits.obeyDelay(now, h, rules) // This may be a new holder's first request.
 	}
 	if p.table.SetCrawlDelay(now, h.name, h.crawlDelay); turn.EmbedDelay < h.crawlDelay {
 		return nil
@@ -50,7 +50,7 @@ func (p *Partition) chooseTest(now time.Time, h *host, turn *gate.Turn) *hostTes
 		test.url = freshSibling(t.item.URL, now)
 	}
 	switch {
-	case test.kind == trouble.RobotsTest && p.robotsBind(t.item.Entry):
+	case test.kind == trouble.RobotsTest && p.permits.robotsBind(t.item.Entry):
 		test.url = weburl.Origin(t.item.URL) + robotsPath
 	case test.kind == trouble.RobotsTest:
 		h.trouble.RobotsTestPassed()
@@ -77,30 +77,30 @@ func freshSibling(url string, now time.Time) string {
 }
 
 // isStillAllowed reports whether a URL that was served is known not to have been excluded or forbidden since.
-func (p *Partition) isStillAllowed(url string) bool {
-	if excluded, known := p.excludedAtOnce(url); excluded || !known {
+func (p *triage) isStillAllowed(url string) bool {
+	if excluded, known := p.permits.excludedAtOnce(url); excluded || !known {
 		return false
 	}
 	e, uri := p.robots.Get(weburl.Origin(url)), weburl.RequestURI(url)
-	if e == nil || !p.obeysRobots() {
+	if e == nil || !p.permits.obeysRobots() {
 		return true
 	}
 	return e.Rules.Steps(len(uri)) <= p.exclusions.steps && e.Rules.Allows(uri)
 }
 
-func (p *Partition) startTest(now time.Time, l *loan, turn *gate.Turn, h *host, test *hostTest) *wire.Visit {
-	v, lent := p.newVisit(now, l, turn, h)
+func (p *triage) startTest(now time.Time, l *loan, turn *gate.Turn, h *host, test *hostTest) *wire.Visit {
+	v, lent := p.lender.newVisit(now, l, turn, h)
 	v.Visit, v.test = h.trouble.BeginTest(now, test.kind, h.gap), test
-	p.lastID++
+	*p.lastID++
 	lent.Tasks = []*wire.Task{{
-		Id: p.lastID, Url: test.url, Path: test.failed.Path, Seed: test.failed.Seed,
+		Id: *p.lastID, Url: test.url, Path: test.failed.Path, Seed: test.failed.Seed,
 		Head: true, Robots: test.kind == trouble.RobotsTest, Fresh: test.kind >= trouble.FreshTest, Retry: true, TimeoutNs: int64(testTimeout),
 	}}
-	p.hostChanged(now, h)
+	p.hosts.hostChanged(now, h)
 	return lent
 }
 
-func (p *Partition) testEnded(now time.Time, h *host, v *visit, end *wire.VisitEnd) {
+func (p *triage) testEnded(now time.Time, h *host, v *visit, end *wire.VisitEnd) {
 	f := end.Failure
 	failed := f != nil && f.Kind != wire.Failure_LOCAL
 	switch {

@@ -14,7 +14,7 @@ var ErrEncrypted = fmt.Errorf("%w: the crawl's headers are encrypted with an ear
 
 // lacksHeaders reports whether a page went without the headers that were meant for it: its
 // host is a seed's but for www, or it came by http. A redirect at a seed's host loses nothing.
-func (p *Partition) lacksHeaders(e crawl.Entry, status int32) bool {
+func (p *jars) lacksHeaders(e crawl.Entry, status int32) bool {
 	trust := p.terms.Trust
 	if len(p.spec.Headers) == 0 || e.IsEmbed() || trust.Covers(e.URL) {
 		return false

@@ -12,7 +12,7 @@ import (
 )
 
 // unfinished returns wire.Position.Unfinished. Every commit has it, since a crawl can be cancelled while it has no holder.
-func (p *Partition) unfinished() (all []*wire.Warning) {
+func (p *carryover) unfinished() (all []*wire.Warning) {
 	embeds := min(p.frontier.PendingEmbeds(), p.pending()) + p.frontier.Stats().UnsievedEmbeds
 	if embeds == 0 && p.rereads.MayFindEmbeds() {
 		embeds = 1
@@ -29,7 +29,7 @@ func (p *Partition) unfinished() (all []*wire.Warning) {
 
 // conclude counts the links that limits have left out. It is for the crawl's finish: until then
 // the links that are put off may return, and a shorter way may turn up to any URL that max_depth has left out.
-func (p *Partition) conclude() *wire.Conclusion {
+func (p *carryover) conclude() *wire.Conclusion {
 	c := &wire.Conclusion{Skips: map[string]int64{}}
 	warn := func(code crawl.WarningCode, count int64, url string) {
 		c.Warnings = append(c.Warnings, &wire.Warning{Code: string(code), Count: count, Example: example(url)})
@@ -53,13 +53,13 @@ func (p *Partition) conclude() *wire.Conclusion {
 }
 
 // pending returns how many URLs the crawl has discovered, and neither saved nor given up.
-func (p *Partition) pending() int64 {
-	return p.discovered(p.frontier.Stats().Discovered) - p.counts.Saved - p.counts.Failed
+func (p *carryover) pending() int64 {
+	return p.chains.discovered(p.frontier.Stats().Discovered) - p.counts.Saved - p.counts.Failed
 }
 
 // stoppedLinks counts what max_bytes or max_seconds keeps from being fetched: the links that are put off, but
 // for those that have since been saved as embeds, and the seeds that lie unread in lists. Added seeds are such a list.
-func (p *Partition) stoppedLinks() int64 {
+func (p *carryover) stoppedLinks() int64 {
 	n := min(p.frontier.CountPutOff()+int64(len(p.redirects.last)), p.pending())
 	for _, list := range p.lists {
 		n += min(max(list.First+list.Seeds-p.frontier.SeedsRead(), 0), cmp.Or(list.Distinct, list.Seeds))

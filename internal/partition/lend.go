@@ -17,7 +17,7 @@ const maxFailedAtOnce = 256
 func (p *Partition) Lend(now time.Time) (*wire.Visit, *Terms, time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	v, next := p.lend(now, p.local)
+	v, next := p.lender.lend(now, p.lender.local)
 	return v, p.terms, next
 }
 
@@ -26,29 +26,29 @@ func (p *Partition) Lend(now time.Time) (*wire.Visit, *Terms, time.Time) {
 func (p *Partition) NextVisitAt(now time.Time) time.Time {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !p.mayLend() {
-		return p.throttledUntil(now)
+	if !p.lender.mayLend() {
+		return p.commitLog.throttledUntil(now)
 	}
 	at := p.table.NextAt(now)
 	if !at.IsZero() && !at.After(now) {
-		p.embedWait.pause(now) // The crawl waits for a slot, and not for its hosts.
-		p.embedWait.noHostReady = false
-		p.queue.noteShortage(now)
+		p.budget.embedWait.pause(now) // The crawl waits for a slot, and not for its hosts.
+		p.budget.embedWait.noHostReady = false
+		p.hosts.queue.noteShortage(now)
 	}
 	return at
 }
 
-func (p *Partition) mayLend() bool {
+func (p *lender) mayLend() bool {
 	current := p.version >= p.expected || failpoint.On("stale-holder")
-	return !p.closed && p.stopBy.IsZero() && current && p.throttled() == "" && p.pagesAllowed() > 0
+	return !*p.closed && p.stopBy.IsZero() && current && p.commitLog.throttled() == "" && p.pagesAllowed() > 0
 }
 
 // pagesAllowed is how many pages the next visit may have under the crawl's limits.
-func (p *Partition) pagesAllowed() int {
+func (p *lender) pagesAllowed() int {
 	if p.redirects.behind {
 		return 0
 	}
-	room := p.frontierRoom()
+	room := p.budget.frontierRoom()
 	if limit := p.spec.Limits.MaxSlots; limit != nil {
 		// Counting visits enforces the limit across workers with no further
 		// protocol, provided that a visit does not rest: see visitSize.
@@ -66,18 +66,18 @@ func (p *Partition) pagesAllowed() int {
 }
 
 // pagesOnLoan count against max_pages as if they were saved.
-func (p *Partition) pagesOnLoan() int64 {
+func (p *lender) pagesOnLoan() int64 {
 	if failpoint.On("unreserved-pages") {
 		return 0
 	}
 	return p.reserved
 }
 
-func (p *Partition) lend(now time.Time, l *loan) (*wire.Visit, time.Time) {
+func (p *lender) lend(now time.Time, l *loan) (*wire.Visit, time.Time) {
 	if !p.mayLend() {
-		return nil, p.throttledUntil(now)
+		return nil, p.commitLog.throttledUntil(now)
 	}
-	defer p.checkEnding(now) // URLs that failed here may have been the last
+	defer p.departure.checkEnding(now) // URLs that failed here may have been the last
 	defer func(known time.Time) {
 		if first := p.queue.alarms.next(); !wait.Earliest(first, known).Equal(known) {
 			p.cfg.Wake() // Tick must learn of that alarm.
@@ -89,16 +89,16 @@ func (p *Partition) lend(now time.Time, l *loan) (*wire.Visit, time.Time) {
 		if turn == nil {
 			return nil, next
 		}
-		h := p.host(now, turn.Host)
+		h := p.hosts.host(now, turn.Host)
 		p.queue.putOffProbe(now, h)
 		tasks := p.chooseTasks(now, h, turn, l == p.local, &failed)
 		if h.pageNext = turn.EmbedsOnly && len(tasks) == 0 && len(h.pages) > 0 && h.pages[0].isPage(); len(tasks) > 0 {
 			return p.startVisit(now, l, turn, tasks), now
 		}
-		if test := p.chooseTest(now, h, turn); test != nil {
-			return p.startTest(now, l, turn, h, test), now
+		if test := p.triage.chooseTest(now, h, turn); test != nil {
+			return p.triage.startTest(now, l, turn, h, test), now
 		}
-		p.hostChanged(now, h)
+		p.hosts.hostChanged(now, h)
 		p.table.End(now, turn, time.Time{})
 		if p.queue.tasks >= maxTasks || l != p.local && len(h.holderOnly) > 0 {
 			return nil, now.Add(time.Second)

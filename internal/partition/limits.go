@@ -51,7 +51,7 @@ func (l *limits) commit(now time.Time) time.Duration {
 }
 
 // chargeLimits counts a page that is being saved, and has so many links that may be new.
-func (p *Partition) chargeLimits(t *task, result *wire.Result, links int64) {
+func (p *budget) chargeLimits(t *task, result *wire.Result, links int64) {
 	used := frontier.Usage{Bytes: result.RecordBytes}
 	if !p.isEmbed(t.item.Entry) {
 		used.Pages = 1
@@ -62,7 +62,7 @@ func (p *Partition) chargeLimits(t *task, result *wire.Result, links int64) {
 }
 
 // limitReached returns the limit that the whole crawl has reached, if any, and otherwise when it will reach max_seconds.
-func (p *Partition) limitReached(now time.Time) (_ crawl.Skip, deadline time.Time) {
+func (p *budget) limitReached(now time.Time) (_ crawl.Skip, deadline time.Time) {
 	p.discountOutages(now)
 	limits := p.spec.Limits
 	if limits.MaxSeconds != nil {
@@ -78,7 +78,7 @@ func (p *Partition) limitReached(now time.Time) (_ crawl.Skip, deadline time.Tim
 }
 
 // byteRoom returns the wire.Visit.ByteRoom of a visit that has just begun.
-func (p *Partition) byteRoom() int64 {
+func (p *budget) byteRoom() int64 {
 	limit := p.spec.Limits.MaxBytes
 	if limit == nil || p.limits.reached != "" {
 		return 0
@@ -87,7 +87,7 @@ func (p *Partition) byteRoom() int64 {
 }
 
 // reviewLimits stops the crawl's links once it has reached a limit. It returns when to look again, or zero.
-func (p *Partition) reviewLimits(now time.Time) time.Time {
+func (p *budget) reviewLimits(now time.Time) time.Time {
 	reached, deadline := p.limitReached(now)
 	if reached != p.limits.reached {
 		p.applyLimits(now)
@@ -105,7 +105,7 @@ func (p *Partition) reviewLimits(now time.Time) time.Time {
 }
 
 // applyLimits must follow a change of the limits or the lists.
-func (p *Partition) applyLimits(now time.Time) {
+func (p *budget) applyLimits(now time.Time) {
 	if p.limits.reached, _ = p.limitReached(now); p.limits.reached == "" {
 		p.limits.example, p.redirects.due = "", true
 	}
@@ -113,13 +113,13 @@ func (p *Partition) applyLimits(now time.Time) {
 	clear(p.backlog.rounds.full)
 	p.frontier.SetLists(p.lists, p.limits.reached != "")
 	for _, h := range p.queue.hosts {
-		p.hostChanged(now, h)
+		p.hosts.hostChanged(now, h)
 	}
-	p.recallAll()
+	p.lender.recallAll()
 }
 
 // finishReason is why a crawl that has nothing left has finished early, or "".
-func (p *Partition) finishReason() string {
+func (p *budget) finishReason() string {
 	for _, why := range []crawl.Skip{crawl.StopBytes, crawl.StopSeconds} {
 		if p.limits.reached == why || p.counts.Skips[string(why)] > 0 {
 			return string(why)
@@ -130,13 +130,13 @@ func (p *Partition) finishReason() string {
 
 // roomAt returns how many more links may be lent at a host now. If no result that is still
 // to come can make room, it also returns the limit that has been reached.
-func (p *Partition) roomAt(h *host) (room int64, reached crawl.Skip) {
+func (p *budget) roomAt(h *host) (room int64, reached crawl.Skip) {
 	limits := p.spec.Limits
 	if p.limits.reached != "" {
 		return 0, p.limits.reached
 	}
 	room = min(p.linkRoom(), plenty)
-	if b := (budget{limits.MaxPagesPerHost, limits.MaxBytesPerHost, crawl.FailHostPages, crawl.FailHostBytes}); b.pages != nil || b.bytes != nil {
+	if b := (quota{limits.MaxPagesPerHost, limits.MaxBytesPerHost, crawl.FailHostPages, crawl.FailHostBytes}); b.pages != nil || b.bytes != nil {
 		own, reached := b.room(p.frontier.Used(h.name), p.redirects.pagesAt[h.name], h.lent, limits.MaxBodyBytes)
 		if room = min(room, own); reached != "" {
 			return 0, reached
@@ -149,14 +149,14 @@ func (p *Partition) roomAt(h *host) (room int64, reached crawl.Skip) {
 	return room, ""
 }
 
-// A budget is the limits for each host, or those for each domain.
-type budget struct {
+// A quota is the limits for each host, or those for each domain.
+type quota struct {
 	pages, bytes     *int64
 	byPages, byBytes crawl.Skip
 }
 
 // room is roomAt for one budget, of which so much is used, with so many links held as redirects and so many pages on loan.
-func (b budget) room(used frontier.Usage, held int64, lent int, maxBodyBytes int64) (room int64, reached crawl.Skip) {
+func (b quota) room(used frontier.Usage, held int64, lent int, maxBodyBytes int64) (room int64, reached crawl.Skip) {
 	room = plenty
 	if b.pages != nil {
 		if room = *b.pages - used.Pages - held; room <= 0 {
@@ -174,7 +174,7 @@ func (b budget) room(used frontier.Usage, held int64, lent int, maxBodyBytes int
 }
 
 // checkLimits drops a link that is beyond a limit, and postpones one that might be.
-func (p *Partition) checkLimits(t *task, chosen int) verdict {
+func (p *budget) checkLimits(t *task, chosen int) verdict {
 	room, reached := p.roomAt(t.host)
 	switch {
 	case room > int64(chosen), p.isEmbed(t.item.Entry), reached != "" && p.passesLimits(t.item.Entry):
@@ -187,7 +187,7 @@ func (p *Partition) checkLimits(t *task, chosen int) verdict {
 }
 
 // hasLinksToDrop reports whether dropLinks has work at a host.
-func (p *Partition) hasLinksToDrop(h *host) bool {
+func (p *budget) hasLinksToDrop(h *host) bool {
 	hasLink := func(tasks []*task) bool {
 		return slices.ContainsFunc(tasks, func(t *task) bool { return !p.passesLimits(t.item.Entry) })
 	}
@@ -196,9 +196,9 @@ func (p *Partition) hasLinksToDrop(h *host) bool {
 }
 
 // dropLinks drops some links of a host that has reached a limit, and returns how many.
-func (p *Partition) dropLinks(now time.Time, h *host) int {
+func (p *budget) dropLinks(now time.Time, h *host) int {
 	if len(h.pages) == 0 {
-		p.takeFromFrontier(now, h, maxFailedAtOnce)
+		p.hosts.takeFromFrontier(now, h, maxFailedAtOnce)
 	}
 	before := h.tasks
 	for _, list := range h.lists() {
@@ -214,44 +214,44 @@ func (p *Partition) dropLinks(now time.Time, h *host) int {
 
 // passesLimits is true of embeds, and of every request in a chain of redirects that has begun, since a chain is one fetch.
 // That includes its first URL, if that is asked for again: with new cookies, or by a new holder.
-func (p *Partition) passesLimits(e crawl.Entry) bool {
+func (p *budget) passesLimits(e crawl.Entry) bool {
 	return p.isEmbed(e) || e.IsTarget() || p.redirects.hasBegun(e.URL)
 }
 
 // dropLink leaves no record, since there may be millions.
-func (p *Partition) dropLink(t *task, why crawl.Skip) {
+func (p *budget) dropLink(t *task, why crawl.Skip) {
 	if why == p.limits.reached {
 		p.frontier.Stop(t.item)
 		p.limits.example = cmp.Or(p.limits.example, t.item.URL)
 	}
-	if p.settle(t); why == p.limits.reached {
+	if p.chains.settle(t); why == p.limits.reached {
 		return
 	}
 	p.counts.Skips[string(why)]++
 	p.exemptAsEmbed(t.item.Entry)
 	p.backlog.notes.dropLink(t.item.Entry, p.spec.Collection != "")
-	p.stopBacklog(t.host.name, why) // A large frontier forgets what a host without work has used.
+	p.carryover.stopBacklog(t.host.name, why) // A large frontier forgets what a host without work has used.
 	switch why {
 	case crawl.FailDomainPages, crawl.FailDomainBytes:
 		p.counts.Failed++
-		p.warn(crawl.WarnDomainLimit, 1, t.item.URL)
+		p.tally.warn(crawl.WarnDomainLimit, 1, t.item.URL)
 	default:
 		p.counts.Failed++
-		p.warn(crawl.WarnHostLimit, 1, t.item.URL)
+		p.tally.warn(crawl.WarnHostLimit, 1, t.item.URL)
 	}
 }
 
 // frontierRoom is how many more pages may be lent before their links could take the crawl past
 // max_frontier. It takes all unsieved links for new, and leaves half of the room for pages
 // with more links than expected. Once nothing is left to count it allows one more.
-func (p *Partition) frontierRoom() int64 {
+func (p *budget) frontierRoom() int64 {
 	limit := p.spec.Limits.MaxFrontier
 	if limit == nil {
 		return plenty
 	}
 	stats := p.frontier.Stats()
-	room := int64(float64(*limit-stats.Pending-stats.Unsieved)/2/max(p.limits.linksPerPage, 1)) - p.reserved
-	if stats.Unsieved+p.reserved == 0 {
+	room := int64(float64(*limit-stats.Pending-stats.Unsieved)/2/max(p.limits.linksPerPage, 1)) - *p.reserved
+	if stats.Unsieved+*p.reserved == 0 {
 		room = max(room, 1)
 	}
 	return min(max(room, 0), plenty)

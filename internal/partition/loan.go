@@ -28,14 +28,6 @@ type loan struct {
 	reply          *wire.ExchangeReply // to that sequence, in case the borrower did not get it
 }
 
-// lending is all of a partition's loans.
-type lending struct {
-	local    *loan
-	loans    map[string]*loan // to other workers
-	reserved int64            // pages on loans; they count against max_pages
-	lastID   int64            // of tasks and visits
-}
-
 func newLoan() *loan { return &loan{visits: map[int64]*visit{}, tasks: map[int64]*task{}} }
 
 func (l *loan) takeRecalled() (recalled, cut []int64) {
@@ -47,7 +39,7 @@ func (l *loan) takeRecalled() (recalled, cut []int64) {
 func (p *Partition) Lends(loanID string) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.loans[loanID] != nil
+	return p.lender.loans[loanID] != nil
 }
 
 // Expect says that the ledger has the given version of the assignment. Until Update
@@ -55,9 +47,9 @@ func (p *Partition) Lends(loanID string) bool {
 func (p *Partition) Expect(version int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !p.closed && version > max(p.version, p.expected) {
+	if !p.departure.closed && version > max(p.version, p.expected) {
 		p.expected = version
-		p.recallAll()
+		p.lender.recallAll()
 	}
 }
 
@@ -66,12 +58,12 @@ func (p *Partition) Expect(version int64) {
 func (p *Partition) Obeys(version int64) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, l := range p.loans {
-		if len(l.visits) > 0 && (p.closed || l.terms < p.updatedTerms) && !failpoint.On("unawaited-borrowers") {
+	for _, l := range p.lender.loans {
+		if len(l.visits) > 0 && (p.departure.closed || l.terms < p.updatedTerms) && !failpoint.On("unawaited-borrowers") {
 			return false
 		}
 	}
-	return p.closed || p.version >= version
+	return p.departure.closed || p.version >= version
 }
 
 // Exchange takes a borrower's results and ended visits, and answers with new visits. The holder's lease
@@ -79,15 +71,15 @@ func (p *Partition) Obeys(version int64) bool {
 func (p *Partition) Exchange(now time.Time, request *wire.ExchangeRequest, leaseLeft time.Duration) *wire.ExchangeReply {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	l := p.loans[request.Loan]
-	if failpoint.On("expired-loan-records") && l == nil && !p.closed {
-		p.changes.spans = append(p.changes.spans, request.Spans...)
+	l := p.lender.loans[request.Loan]
+	if failpoint.On("expired-loan-records") && l == nil && !p.departure.closed {
+		p.commitLog.changes.spans = append(p.commitLog.changes.spans, request.Spans...)
 	}
-	if l == nil && request.Sequence == 1 && !p.closed {
-		p.lastID++
+	if l == nil && request.Sequence == 1 && !p.departure.closed {
+		p.lender.lastID++
 		l = newLoan()
-		l.receipt = fmt.Sprint(p.token, ".", p.lastID)
-		p.loans[request.Loan] = l
+		l.receipt = fmt.Sprint(p.token, ".", p.lender.lastID)
+		p.lender.loans[request.Loan] = l
 	}
 	if l == nil || request.Sequence < l.sequence || request.Sequence > l.sequence+1 ||
 		request.Sequence > 1 && request.Receipt != l.receipt {
@@ -101,24 +93,24 @@ func (p *Partition) Exchange(now time.Time, request *wire.ExchangeRequest, lease
 	}
 	if request.Sequence > l.sequence {
 		l.terms = request.TermsVersion
-		p.applyReport(now, l, request)
-		if request.Last || p.closed && len(l.visits) == 0 {
-			p.endLoan(now, request.Loan)
+		p.lender.applyReport(now, l, request)
+		if request.Last || p.departure.closed && len(l.visits) == 0 {
+			p.lender.endLoan(now, request.Loan)
 			return &wire.ExchangeReply{Gone: true}
 		}
-		l.sequence, l.reply = request.Sequence, p.buildReply(now, l, request, leaseLeft > 0)
+		l.sequence, l.reply = request.Sequence, p.lender.buildReply(now, l, request, leaseLeft > 0)
 	}
 	reply := &wire.ExchangeReply{
 		Terms: l.reply.Terms, Visits: l.reply.Visits, Recalled: l.reply.Recalled, Cut: l.reply.Cut, Hurry: l.reply.Hurry, Receipt: l.receipt,
 	}
-	if !p.closed {
+	if !p.departure.closed {
 		reply.ValidNs = int64(valid)
 	}
 	return reply
 }
 
-func (p *Partition) applyReport(now time.Time, l *loan, request *wire.ExchangeRequest) {
-	if !p.closed {
+func (p *lender) applyReport(now time.Time, l *loan, request *wire.ExchangeRequest) {
+	if !*p.closed {
 		p.changes.spans = append(p.changes.spans, request.Spans...)
 		for _, result := range request.Results {
 			t := p.takeBack(l, result.Task)
@@ -126,19 +118,19 @@ func (p *Partition) applyReport(now time.Time, l *loan, request *wire.ExchangeRe
 				// Its records are among the spans, and would be saved twice.
 				panic("a borrower reported a task that is not on its loan")
 			}
-			p.applyResult(now, t, result)
+			p.results.applyResult(now, t, result)
 		}
 	}
 	for _, end := range request.Ends {
 		p.endVisit(now, l, end)
 	}
-	if !p.closed {
-		p.refresh(now)
-		p.checkEnding(now)
+	if !*p.closed {
+		p.hosts.refresh(now)
+		p.departure.checkEnding(now)
 	}
 }
 
-func (p *Partition) buildReply(now time.Time, l *loan, request *wire.ExchangeRequest, leased bool) *wire.ExchangeReply {
+func (p *lender) buildReply(now time.Time, l *loan, request *wire.ExchangeRequest, leased bool) *wire.ExchangeReply {
 	reply := &wire.ExchangeReply{}
 	reply.Recalled, reply.Cut = l.takeRecalled()
 	if request.TermsVersion != p.terms.Version {
@@ -152,13 +144,13 @@ func (p *Partition) buildReply(now time.Time, l *loan, request *wire.ExchangeReq
 		}
 		reply.Visits = append(reply.Visits, v)
 	}
-	reply.Hurry = reply.Hurry || p.resumed || !p.stopBy.IsZero()
+	reply.Hurry = reply.Hurry || *p.resumed || !p.stopBy.IsZero()
 	return reply
 }
 
 // needsResults reports whether the crawl would have more to fetch, or would be done,
 // if it had the results of a loan.
-func (p *Partition) needsResults(now time.Time, l *loan) bool {
+func (p *lender) needsResults(now time.Time, l *loan) bool {
 	if limit := p.spec.Limits.MaxPages; limit != nil && p.counts.Saved+p.reserved >= *limit {
 		return true
 	}
@@ -171,7 +163,7 @@ func (p *Partition) needsResults(now time.Time, l *loan) bool {
 }
 
 // expireLoans ends the loans of silent borrowers, and returns when the next may expire.
-func (p *Partition) expireLoans(now time.Time) (next time.Time) {
+func (p *lender) expireLoans(now time.Time) (next time.Time) {
 	for id, l := range p.loans {
 		if now.Before(l.expires) {
 			next = wait.Earliest(next, l.expires)
@@ -186,19 +178,19 @@ func (p *Partition) expireLoans(now time.Time) (next time.Time) {
 }
 
 // endLoan queues again whatever a loan has not reported.
-func (p *Partition) endLoan(now time.Time, id string) {
+func (p *lender) endLoan(now time.Time, id string) {
 	l := p.loans[id]
 	delete(p.loans, id)
 	p.endVisits(now, l)
 	for id := range l.tasks {
 		t := p.takeBack(l, id)
 		p.queue.putBack(t)
-		p.hostChanged(now, t.host)
+		p.hosts.hostChanged(now, t.host)
 	}
 }
 
 // endVisits ends visits of which nothing is known but that they have stopped.
-func (p *Partition) endVisits(now time.Time, l *loan) {
+func (p *lender) endVisits(now time.Time, l *loan) {
 	for id := range l.visits {
 		p.endVisit(now, l, &wire.VisitEnd{Visit: id, Aborted: true})
 	}

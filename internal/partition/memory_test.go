@@ -30,7 +30,7 @@ func TestRecordsOfFailuresWaitForMemoryWhileNothingIsCommitted(t *testing.T) {
 		b.advance(100 * time.Millisecond)
 		b.visit()
 	}
-	if held := b.p.changes.bytes; held > room+4<<10 || charged < room {
+	if held := b.p.commitLog.changes.bytes; held > room+4<<10 || charged < room {
 		t.Fatalf("it holds %d bytes, and has been charged %d", held, charged)
 	}
 	for steps := 0; b.ending == nil && steps < 1000; steps++ {
@@ -56,7 +56,7 @@ func TestLongURLsThatAreRefusedDoNotFillTheMemory(t *testing.T) {
 			w.tick()
 			time.Sleep(step) // for the frontier's background work
 		}
-		if inHand := w.p.queue.tasks * 2000; inHand > poolBytes/2 || len(w.log) < 12 {
+		if inHand := w.p.hosts.queue.tasks * 2000; inHand > poolBytes/2 || len(w.log) < 12 {
 			t.Errorf("after %d requests it has %d bytes of URLs in hand", len(w.log), inHand)
 		}
 	})

@@ -34,7 +34,7 @@ func newMissingBench(t *testing.T) *bench {
 
 // keptMisses is the bytes of the URLs that the crawl's pages remember between rounds.
 func (b *bench) keptMisses() (bytes int64) {
-	for _, page := range b.p.renders.Pages() {
+	for _, page := range b.p.intake.renders.Pages() {
 		bytes += int64(len(strings.Join(page.Missed, "")) + len(strings.Join(page.Earlier, "")))
 	}
 	return bytes
@@ -56,14 +56,14 @@ func TestTheURLsThatPagesRememberBetweenRoundsCountInThePool(t *testing.T) {
 		}
 	}
 	for _, holder := range []string{"first", "next"} {
-		if b.advance(0); b.p.renders.Use().ChargedBytes < b.keptMisses() {
-			t.Errorf("the %s holder keeps %d bytes of URLs, and the pool counts %d", holder, b.keptMisses(), b.p.renders.Use().ChargedBytes)
+		if b.advance(0); b.p.intake.renders.Use().ChargedBytes < b.keptMisses() {
+			t.Errorf("the %s holder keeps %d bytes of URLs, and the pool counts %d", holder, b.keptMisses(), b.p.intake.renders.Use().ChargedBytes)
 		}
 		b.commit()
 		b.takeOver()
 	}
-	if b.runToEnd(); b.p.renders.Use().ChargedBytes > longMisses*longMissBytes {
-		t.Errorf("the pool counts %d bytes when no page is left", b.p.renders.Use().ChargedBytes)
+	if b.runToEnd(); b.p.intake.renders.Use().ChargedBytes > longMisses*longMissBytes {
+		t.Errorf("the pool counts %d bytes when no page is left", b.p.intake.renders.Use().ChargedBytes)
 	}
 }
 

@@ -38,7 +38,7 @@ type fetching struct {
 	since time.Time
 }
 
-func (p *Partition) restoreContent(log []*wire.LogEntry) {
+func (p *results) restoreContent(log []*wire.LogEntry) {
 	var stored [][]byte
 	for _, entry := range log {
 		stored = append(stored, entry.Novelty)
@@ -51,12 +51,12 @@ func (c *content) size() int64 {
 }
 
 // judge returns the links to follow from a page that is being saved, and the page with the trail that they inherit.
-func (p *Partition) judge(e crawl.Entry, result *wire.Result, links crawl.Links) (crawl.Entry, crawl.Links) {
+func (p *results) judge(e crawl.Entry, result *wire.Result, links crawl.Links) (crawl.Entry, crawl.Links) {
 	if !e.Details.AsksForURL() { // Its URL does not say what it is.
 		return e, links
 	}
 	if !p.terms.Scope.JudgesContent() {
-		p.watchForTrap(e)
+		p.intake.watchForTrap(e)
 		return e, links
 	}
 	c := &p.content
@@ -65,21 +65,21 @@ func (p *Partition) judge(e crawl.Entry, result *wire.Result, links crawl.Links)
 	c.tracker.SetOverBudget(p.cfg.Memory.OverBudget())
 	page := novelty.Page{Entry: e, Status: int(result.Status), Truncated: result.Truncated, Sketch: result.Sketch, Links: links}
 	page.WithholdsCookies = len(result.Cookies) > 0 && !e.IsSeed() && !p.spec.SharesCookies()
-	page.MeetsSessions = p.meetsSessions(e, result.Cookies)
+	page.MeetsSessions = p.jars.meetsSessions(e, result.Cookies)
 	verdict := c.tracker.Judge(page)
 	p.countDropped(verdict.Dropped, e.URL)
 	if verdict.MayBeTrap {
-		p.warn(crawl.WarnTrapSuspected, 1, e.URL)
+		p.tally.warn(crawl.WarnTrapSuspected, 1, e.URL)
 	}
 	if verdict.SameAnswers > 0 {
-		p.warn(crawl.WarnSameAnswer, verdict.SameAnswers, e.URL)
+		p.tally.warn(crawl.WarnSameAnswer, verdict.SameAnswers, e.URL)
 	}
 	e.Details = e.Details.With(crawl.Trail, verdict.Trail)
 	return e, verdict.Links
 }
 
 // judgeAgain is judge for a page that is read again.
-func (p *Partition) judgeAgain(e crawl.Entry, result *wire.Result) (crawl.Entry, crawl.Links) {
+func (p *results) judgeAgain(e crawl.Entry, result *wire.Result) (crawl.Entry, crawl.Links) {
 	if !p.terms.Scope.JudgesContent() {
 		return e, result.Links
 	}
@@ -90,17 +90,17 @@ func (p *Partition) judgeAgain(e crawl.Entry, result *wire.Result) (crawl.Entry,
 
 // judgeRendered is judge for the links that only a browser has found. Each round reports them
 // all, so those that one drops come back if a later one shows something new.
-func (p *Partition) judgeRendered(page *wire.RenderPage, reply *wire.RenderReply) (crawl.Entry, crawl.Links) {
+func (p *results) judgeRendered(page *wire.RenderPage, reply *wire.RenderReply) (crawl.Entry, crawl.Links) {
 	from, links, trail := rendering.Document(page), crawl.Links(reply.Links), string(page.OwnTrail)
 	isLast := reply.Missing == 0
 	if trail == "" && p.terms.Scope.JudgesContent() && len(reply.Sketch) > 0 && (isLast || hasLink(links)) {
 		e := from
 		e.Via, e.Details = page.Via, e.Details.With(crawl.Trail, string(page.Trail))
 		shown := novelty.Page{Entry: e, Status: http.StatusOK, Sketch: reply.Sketch, Links: links, Rendered: true}
-		shown.MeetsSessions = isLast && page.Blank && p.meetsSessions(e, cookies.Own(string(page.OwnIds))) // Any other page has been counted by its source.
+		shown.MeetsSessions = isLast && page.Blank && p.jars.meetsSessions(e, cookies.Own(string(page.OwnIds))) // Any other page has been counted by its source.
 		verdict := p.content.tracker.Judge(shown)
 		if verdict.SameAnswers > 0 {
-			p.warn(crawl.WarnSameAnswer, verdict.SameAnswers, e.URL)
+			p.tally.warn(crawl.WarnSameAnswer, verdict.SameAnswers, e.URL)
 		}
 		if links, trail = verdict.Links, verdict.Trail; !verdict.Barren {
 			page.OwnTrail = []byte(trail)
@@ -122,19 +122,19 @@ func hasLink(links crawl.Links) bool {
 	return false
 }
 
-func (p *Partition) countDropped(links int64, pageURL string) {
+func (p *results) countDropped(links int64, pageURL string) {
 	if links > 0 {
 		p.counts.Skips[string(crawl.SkipBarren)] += links
-		p.warn(crawl.WarnTrapSuspected, links, pageURL)
+		p.tally.warn(crawl.WarnTrapSuspected, links, pageURL)
 	}
 }
 
 // checkAlias saves a URL without a request if it is only another name of a saved page. Any other it briefs.
-func (p *Partition) checkAlias(now time.Time, t *task, chosen int) verdict {
+func (p *results) checkAlias(now time.Time, t *task, chosen int) verdict {
 	if !p.terms.Scope.JudgesContent() || t.checkKey != 0 || !t.item.Details.AsksForURL() {
 		return allowed
 	}
-	if limit := p.spec.Limits.MaxPages; limit != nil && p.redirects.pages().leave(*limit-p.counts.Saved) <= p.pagesOnLoan()+int64(chosen) {
+	if limit := p.spec.Limits.MaxPages; limit != nil && p.redirects.pages().leave(*limit-p.counts.Saved) <= p.lender.pagesOnLoan()+int64(chosen) {
 		return postponed // Aliases have taken the room that the visit had when it was sized.
 	}
 	c, e := &p.content, t.item.Entry
@@ -172,16 +172,16 @@ func (c *content) setAside(url string) {
 	}
 }
 
-func (p *Partition) saveAlias(now time.Time, t *task, original string) {
+func (p *results) saveAlias(now time.Time, t *task, original string) {
 	var record bytes.Buffer
 	// A bytes.Buffer does not fail.
 	entry, _ := capture.Alias(&record, capture.Provenance{Entry: t.item.Entry, Lease: p.lease, SignedIn: p.terms.SignedIn}, original, now)
-	p.addOwnRecord(record.Bytes(), entry.Append(nil))
+	p.tally.addOwnRecord(record.Bytes(), entry.Append(nil))
 	var target crawl.LinksBuilder // The alias may be a shorter way to it.
 	target.Add([]byte(original), crawl.HopRedirect)
 	p.frontier.Add(t.item.Entry, target.Links())
-	p.chargeLimits(t, &wire.Result{RecordBytes: int64(record.Len())}, 0)
-	p.settle(t)
+	p.budget.chargeLimits(t, &wire.Result{RecordBytes: int64(record.Len())}, 0)
+	p.chains.settle(t)
 	p.counts.Saved++
 	p.counts.Skips[string(crawl.SkipAlias)]++
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // noteNeeds has what a page relies on committed no later than the page.
-func (p *Partition) noteNeeds(more []*wire.Need) {
+func (p *results) noteNeeds(more []*wire.Need) {
 	needs := archive.Needs(p.counts.Needs).With(more...)
 	if p.counts.Needs = needs; needs.IsFull() && p.terms.Needs == nil {
 		full := *p.terms
@@ -17,14 +17,14 @@ func (p *Partition) noteNeeds(more []*wire.Need) {
 }
 
 // takeFromCollection takes the part of a result that comes from the crawl's collection.
-func (p *Partition) takeFromCollection(result *wire.Result) {
+func (p *results) takeFromCollection(result *wire.Result) {
 	if p.noteNeeds(result.Needs); result.SearchesOn {
 		p.backlog.notes.miss()
 	}
 	for _, left := range result.Leftovers {
 		page := EntryOf(left.Page).InCharset(left.Found.Charset)
 		p.counts.Mends = p.counts.Mends || left.Found.Scripts != 0 || hasEmbed(page, left.Found.Links)
-		p.addLinks(page, p.holdBacklog(page, left.Found.Links))
+		p.intake.addLinks(page, p.carryover.holdBacklog(page, left.Found.Links))
 		p.renders.OfferAgain(page, left.Found, nil, true)
 	}
 }

@@ -23,33 +23,35 @@ import (
 func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time.Time) (*Partition, error) {
 	position := a.Head.GetPosition()
 	p := &Partition{
-		cfg:     cfg,
-		holding: holding{crawl: a.Crawl, token: a.Head.Token, lease: fmt.Sprintf("%s/%d", a.Head.Partition, a.Head.Token)},
-		queue:   newQueue(),
-		sites:   sites{robots: robotstxt.NewCache(cfg.Memory)},
-		lending: lending{local: newLoan(), loans: map[string]*loan{}},
-		progress: progress{
+		common: common{
+			cfg:     cfg,
+			holding: holding{crawl: a.Crawl, token: a.Head.Token, lease: fmt.Sprintf("%s/%d", a.Head.Partition, a.Head.Token)},
 			counts:  &wire.Position{Saved: position.GetSaved(), Failed: position.GetFailed(), Skips: map[string]int64{}, Needs: position.GetNeeds(), Mends: position.GetMends()},
-			resumed: position.GetSequence() > 0 || a.Head.Token > 1,
 		},
-		load: load{state: cfg.Memory.Charge(memory.State, 0)},
+		hosts:     hosts{queue: newQueue()},
+		permits:   permits{robots: robotstxt.NewCache(cfg.Memory)},
+		lender:    lender{local: newLoan(), loans: map[string]*loan{}},
+		results:   results{resumed: position.GetSequence() > 0 || a.Head.Token > 1},
+		commitLog: commitLog{state: cfg.Memory.Charge(memory.State, 0)},
 	}
-	p.embedWait.waited = time.Duration(position.GetEmbedWaitMs()) * time.Millisecond
-	p.embedWait.committed = p.embedWait.waited
-	p.limits, p.outages.stalled = newLimits(clock(), position), p.stalled()
+	p.connect()
+	p.budget.embedWait.waited = time.Duration(position.GetEmbedWaitMs()) * time.Millisecond
+	p.budget.embedWait.committed = p.budget.embedWait.waited
+	p.budget.limits, p.budget.outages.stalled = newLimits(clock(), position), p.budget.stalled()
 	p.counts.Shallower = maps.Clone(position.GetShallower())
-	p.countSkips(position.GetSkips())
+	p.tally.countSkips(position.GetSkips())
 	p.counts.Warnings, p.counts.Outside = cloneEach(position.GetWarnings()), cloneEach(position.GetOutside())
-	p.counts.LeftOut, p.files.settled = cloneEach(position.GetLeftOut()), position.GetLinkedFiles()
-	p.tiles = tileCount(position.GetTiles())
+	p.counts.LeftOut, p.intake.files.settled = cloneEach(position.GetLeftOut()), position.GetLinkedFiles()
+	p.intake.tiles = tileCount(position.GetTiles())
 	p.counts.NoSeedSaved = position.GetNoSeedSaved() || position.GetSaved() == 0
 	stored, err := pack.ReadLog(ctx, cfg.Store, position)
 	if err != nil {
 		return nil, err
 	}
-	p.log = newLog(stored, a.Head, clock(), cfg.Logged)
-	p.restoreContent(stored.Entries)
-	p.history = newHistory(position.GetTries(), stored.Entries)
+	p.commitLog.log = newLog(stored, a.Head, clock(), cfg.Logged)
+	p.triage.history = newHistory(position.GetTries(), stored.Entries)
+	p.connect()
+	p.results.restoreContent(stored.Entries)
 	for _, entry := range stored.Entries {
 		for _, seed := range entry.Seeds {
 			p.addedSeeds, p.addedSeedBytes = append(p.addedSeeds, seed), p.addedSeedBytes+len(seed)
@@ -58,26 +60,27 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 	if err := p.applyAssignment(a); err != nil {
 		return nil, err
 	}
-	p.history.controls.Inherit(p.spec.Retry.Served)
+	p.triage.history.controls.Inherit(p.spec.Retry.Served)
 	if err := p.openFrontier(ctx, stored.Entries); err != nil {
 		return nil, err
 	}
 	for _, entry := range stored.Entries {
-		p.robots.Restore(entry.Robots)
-		p.restoreCookies(entry.Cookies)
-		p.redirects.restore(clock(), entry.Redirects)
+		p.permits.robots.Restore(entry.Robots)
+		p.jars.restoreCookies(entry.Cookies)
+		p.chains.redirects.restore(clock(), entry.Redirects)
 	}
-	p.renders = rendering.Open(&renderedCrawl{Partition: p}, cfg.Memory, position, stored.Entries)
-	p.rereads = reread.Open(p.frontier, p.spec.Scope, position, stored.Entries)
-	p.reviewScope(p.terms.Scope.Listed())
-	p.restoreBacklog(stored.Entries)
-	p.logBytes = p.log.size()
-	p.chargeState()
+	p.intake.renders = rendering.Open(p.rendered(), cfg.Memory, position, stored.Entries)
+	p.intake.rereads = reread.Open(p.frontier, p.spec.Scope, position, stored.Entries)
+	p.connect()
+	p.intake.reviewScope(p.terms.Scope.Listed())
+	p.carryover.restoreBacklog(stored.Entries)
+	p.commitLog.logBytes = p.commitLog.log.size()
+	p.commitLog.chargeState()
 	p.table = cfg.Agent.Open(p.crawl, p.token, p.policy(), cfg.Wake)
 	p.table.SetEmbedDelay(clock(), p.spec.Politeness.EmbedDelay())
-	p.inheritLongRest(clock(), position.GetLastRequest())
+	p.hosts.inheritLongRest(clock(), position.GetLastRequest())
 	p.table.SetOwner(p.owner)
-	p.table.SetIgnoresRobots(!p.obeysRobots())
+	p.table.SetIgnoresRobots(!p.permits.obeysRobots())
 	return p, nil
 }
 
@@ -86,7 +89,7 @@ func (p *Partition) openFrontier(ctx context.Context, entries []*wire.LogEntry) 
 		Pool: p.cfg.Pool, Memory: p.cfg.Memory, CPU: p.cfg.CPU, Store: p.cfg.Store, NewName: p.cfg.NewName, Wake: p.cfg.Wake,
 		Scope: p.terms.Scope, Lists: p.lists, MindDepth: p.spec.Scope.MindsDepth(), Garbled: p.cfg.Garbled, Retry: p.spec.Retry,
 	}
-	if p.log.position.GetSequence() > 0 {
+	if p.commitLog.log.position.GetSequence() > 0 {
 		if len(entries) == 0 {
 			return fmt.Errorf("head names no log: %w", pack.ErrDamaged)
 		}

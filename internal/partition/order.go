@@ -42,7 +42,7 @@ func (a embedAnswers) withTargets(embeds int64) int64 {
 // linkRoom is how many more links may be lent before max_pages might leave their pages
 // without embeds. It expects twice as many new embeds of each URL on loan as pages have had so far,
 // since a few pages, such as a blog's lists, have far more than the others.
-func (p *Partition) linkRoom() int64 {
+func (p *budget) linkRoom() int64 {
 	limit, r := p.spec.Limits.MaxPages, &p.queue.reserve
 	if limit == nil {
 		return plenty
@@ -61,12 +61,12 @@ func (p *Partition) linkRoom() int64 {
 	}
 	room := left * pages / (pages + 2*embeds)
 	// One page is always worth beginning, or the crawl would end short of max_pages.
-	return max(room, min(left, 1)) - p.reserved
+	return max(room, min(left, 1)) - *p.reserved
 }
 
 // embedsAt returns how many embeds could be a host's next pages, as far as limits need to know. Those of a
 // host in trouble do not count: it is given up only when all links are done, so links must not wait for it.
-func (p *Partition) embedsAt(h *host) int64 {
+func (p *budget) embedsAt(h *host) int64 {
 	switch {
 	case h.trouble.InTrouble(), h.trouble.GivenUp() != "", h.trouble.Overdue(), !h.takesNew():
 		return 0
@@ -119,7 +119,7 @@ func (h *host) passTargets() {
 }
 
 // checkRoom decides whether a host's links must wait for room within the limits, or have reached one.
-func (p *Partition) checkRoom(h *host) {
+func (p *budget) checkRoom(h *host) {
 	r, embeds := &p.queue.reserve, h.answers.withTargets(p.embedsAt(h))
 	r.waiting, h.embeds = r.waiting+embeds-h.embeds, embeds
 	room, limit := p.roomAt(h)
@@ -143,12 +143,12 @@ func (r *embedReserve) forget(h *host) {
 }
 
 // releaseHeld lets the hosts go on that waited for other hosts' embeds.
-func (p *Partition) releaseHeld(now time.Time) {
+func (p *budget) releaseHeld(now time.Time) {
 	switch {
 	case p.spec.Limits.MaxPages == nil:
 	case p.linkRoom() > 0:
 		for h := range p.queue.reserve.held {
-			p.hostChanged(now, h)
+			p.hosts.hostChanged(now, h)
 		}
 	default:
 		p.hurryEmbeds()
@@ -156,7 +156,7 @@ func (p *Partition) releaseHeld(now time.Time) {
 }
 
 // hurryEmbeds keeps embeds from waiting for a long list, and reports whether some still do. A retry's list has embeds among its seeds.
-func (p *Partition) hurryEmbeds() (waiting bool) {
+func (p *budget) hurryEmbeds() (waiting bool) {
 	return !p.spec.IsRetry() && p.frontier.Stats().Unread && p.frontier.HurryEmbeds()
 }
 

@@ -158,12 +158,12 @@ func TestUnderMaxPagesAHostIsAskedWhileAnAddedListIsRead(t *testing.T) {
 			return &wire.Result{Links: links.Links(), Status: 200}
 		}
 		saves := func(pages int64) bool {
-			for step := 0; b.p.queue.reserve.pages < pages && step < 1000; step++ {
+			for step := 0; b.p.hosts.queue.reserve.pages < pages && step < 1000; step++ {
 				time.Sleep(10 * time.Millisecond)
 				b.advance(10 * time.Millisecond)
 				b.visit()
 			}
-			return b.p.queue.reserve.pages >= pages
+			return b.p.hosts.queue.reserve.pages >= pages
 		}
 		saves(1)
 		b.addSeeds("http://h1.test/")
@@ -174,7 +174,7 @@ func TestUnderMaxPagesAHostIsAskedWhileAnAddedListIsRead(t *testing.T) {
 			return fault
 		})
 		if b.change(func(*crawl.Spec) {}); !saves(100) || !b.p.frontier.Stats().Unread {
-			t.Errorf("it has saved %d pages: %+v", b.p.queue.reserve.pages, b.p.frontier.Stats())
+			t.Errorf("it has saved %d pages: %+v", b.p.hosts.queue.reserve.pages, b.p.frontier.Stats())
 		}
 	})
 }

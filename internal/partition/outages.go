@@ -16,22 +16,22 @@ type outages struct {
 	lost    time.Duration // to them all, since expireTargets has last looked
 }
 
-func (p *Partition) stalled() time.Duration {
+func (p *budget) stalled() time.Duration {
 	if p.cfg.Stalled == nil {
 		return 0
 	}
 	return p.cfg.Stalled()
 }
 
-func (p *Partition) halted() bool { return p.cfg.Halted != nil && p.cfg.Halted() }
+func (p *budget) halted() bool { return p.cfg.Halted != nil && p.cfg.Halted() }
 
-func (p *Partition) webDown() bool { return p.cfg.WebDown != nil && p.cfg.WebDown() }
+func (p *budget) webDown() bool { return p.cfg.WebDown != nil && p.cfg.WebDown() }
 
 // inOutage reports whether the crawl's clocks stand still.
-func (p *Partition) inOutage() bool { return p.halted() || p.webDown() }
+func (p *budget) inOutage() bool { return p.halted() || p.webDown() }
 
 // discountOutages must come before any look at the crawl's running time.
-func (p *Partition) discountOutages(now time.Time) {
+func (p *budget) discountOutages(now time.Time) {
 	o := &p.outages
 	lost := p.stalled() - o.stalled
 	if o.stalled += lost; lost > 0 && o.haltedAt.IsZero() {

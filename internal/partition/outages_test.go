@@ -52,7 +52,7 @@ func TestAnOutageOfOursUsesUpNoLimit(t *testing.T) {
 					s.Limits.MaxSeconds, s.Limits.EmbedWaitS = new(int64(300)), new(int64(20))
 				})
 				b.site = index(hop, numbered("http://other.test/%d.png", 60)...)
-				b.stepUntil(func() bool { return b.p.counts.Saved > 2 && b.p.embedWait.noHostReady })
+				b.stepUntil(func() bool { return b.p.counts.Saved > 2 && b.p.budget.embedWait.noHostReady })
 				b.halted, b.webDown = halts, !halts
 				b.idle(10 * time.Minute)
 				b.halted, b.webDown = false, false
@@ -116,7 +116,7 @@ func TestAHostIsProbedWithOtherSeedsWhileThousandsAreInTrouble(t *testing.T) {
 		w := newTroubledWeb(t, 1, 1000, func(s *crawl.Spec) {
 			s.Seeds, s.Politeness.Robots, s.Limits.MaxSlots = seeds, crawl.RobotsIgnore, new(1) // So a visit takes one URL.
 		})
-		w.p.queue.tasks += maxSkipped
+		w.p.hosts.queue.tasks += maxSkipped
 		w.status = func(url string, _ time.Duration) int { return statusIf(url != "http://h0.test/good", dropped) }
 		for w.elapsed() < 30*time.Second && w.ending == nil {
 			w.tick()
@@ -143,7 +143,7 @@ func TestOnlyAnIdleWaitForARendererCountsAsOne(t *testing.T) {
 			b.idle(time.Minute)
 			b.halted = false
 			b.stepUntil(func() bool { return b.p.counts.Saved == 2 })
-			if b.idle(5 * time.Second); b.p.renders.Len() != 1 {
+			if b.idle(5 * time.Second); b.p.intake.renders.Len() != 1 {
 				t.Errorf("halts %v: the page is given up", halts)
 			}
 			b.stepUntil(b.hasEnded)
@@ -301,7 +301,7 @@ func TestAHeldRedirectWaitsOutAnOutageOfOurs(t *testing.T) {
 				}
 				return &wire.Result{Status: 200}
 			}
-			b.stepUntil(func() bool { return len(b.p.redirects.held) > 0 })
+			b.stepUntil(func() bool { return len(b.p.chains.redirects.held) > 0 })
 			b.halted, b.webDown = halts, !halts
 			b.idle(2 * maxRedirectWait)
 			b.halted, b.webDown = false, false

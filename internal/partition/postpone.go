@@ -21,7 +21,7 @@ import (
 const maxRetryAfter = 15 * time.Minute
 
 // postpone sends a host out of memory, and reports whether it could.
-func (p *Partition) postpone(now time.Time, w waiter) bool {
+func (p *hosts) postpone(now time.Time, w waiter) bool {
 	h := w.host
 	pages, ok := w.pagesInHand()
 	if !ok || p.queue.hosts[h.name] != h {
@@ -33,7 +33,7 @@ func (p *Partition) postpone(now time.Time, w waiter) bool {
 	}
 	note := p.noteOf(now, h, pages)
 	if w.Class = h.class(); w.Class == classResting && h.trouble.RunsOut() {
-		w.Class, w.Wait = classOverdue, max(w.Wait, h.trouble.OverdueRestEnd(p.troubleTerms()).Sub(now))
+		w.Class, w.Wait = classOverdue, max(w.Wait, h.trouble.OverdueRestEnd(p.triage.troubleTerms()).Sub(now))
 	}
 	note.RunsOut = w.Class == classOverdue
 	encoded, _ := proto.Marshal(note) // Origins are UTF-8.
@@ -42,7 +42,7 @@ func (p *Partition) postpone(now time.Time, w waiter) bool {
 	}
 	if t := w.lookup; t != nil {
 		t.host.lookups = slices.DeleteFunc(t.host.lookups, func(other *task) bool { return other == t })
-		p.endLookup(t)
+		p.permits.endLookup(t)
 		defer p.hostChanged(now, t.host)
 	}
 	for _, t := range pages {
@@ -79,7 +79,7 @@ func (w waiter) pagesInHand() (pages []*task, ok bool) {
 	return pages, !busy && !slices.ContainsFunc(pages, func(t *task) bool { return t.checkKey != 0 })
 }
 
-func (p *Partition) noteOf(now time.Time, h *host, pages []*task) *wire.PostponedHost {
+func (p *hosts) noteOf(now time.Time, h *host, pages []*task) *wire.PostponedHost {
 	note := &wire.PostponedHost{Token: p.token, Line: uint64(h.line), FailsAtRobots: h.trouble.FailsAtRobots(), Tries: map[uint64]*wire.Tries{}}
 	if record := h.record(now); worthKeeping(record) {
 		note.Trouble = record
@@ -115,7 +115,7 @@ func (p *Partition) noteOf(now time.Time, h *host, pages []*task) *wire.Postpone
 }
 
 // welcomeBack takes in the note of a host that was postponed.
-func (p *Partition) welcomeBack(now time.Time, h *host, encoded string) {
+func (p *hosts) welcomeBack(now time.Time, h *host, encoded string) {
 	note := &wire.PostponedHost{}
 	_ = proto.Unmarshal([]byte(encoded), note) // Only postpone writes it, and the frontier has checked its sum.
 	h.returned, h.line = true, frontier.Line(note.Line)
@@ -137,8 +137,8 @@ func (p *Partition) welcomeBack(now time.Time, h *host, encoded string) {
 		p.table.RetryAfter(now, h.name, now.Add(min(time.UnixMilli(note.RetryAtUnixMs).Sub(now), longest)))
 	}
 	if note.Trouble != nil && !h.trouble.HasHistory() {
-		h.trouble.Resume(now, note, note.Token == p.token, p.troubleTerms())
-		p.restorePace(now, h, note.Trouble)
+		h.trouble.Resume(now, note, note.Token == p.token, p.triage.troubleTerms())
+		p.triage.restorePace(now, h, note.Trouble)
 		p.history.noteTrouble(h.name, h.record(now))
 	}
 }

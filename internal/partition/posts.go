@@ -27,12 +27,12 @@ func (t *Terms) MayChange(e crawl.Entry) bool {
 
 // failOpenPosts is called before the commit that releases the partition, after which no result counts.
 // Each such POST has a visit to itself, so one that is still lent has most likely been sent.
-func (p *Partition) failOpenPosts(now time.Time) {
+func (p *lender) failOpenPosts(now time.Time) {
 	fail := func(l *loan) {
 		for id, t := range l.tasks {
 			if t.lookup == nil && p.terms.MayChange(t.item.Entry) {
 				p.changes.results++
-				p.fail(now, p.takeBack(l, id), crawl.FailFetch, NotRepeated)
+				p.tally.fail(now, p.takeBack(l, id), crawl.FailFetch, NotRepeated)
 			}
 		}
 	}

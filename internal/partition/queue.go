@@ -60,15 +60,15 @@ func newQueue() queue {
 }
 
 // host returns the host of that name, and the caller must then call hostChanged.
-func (p *Partition) host(now time.Time, name string) *host {
+func (p *hosts) host(now time.Time, name string) *host {
 	h := p.queue.hosts[name]
 	if h == nil {
-		h = &host{name: name, thirdParty: p.isThirdParty(name), controls: &p.history.controls}
+		h = &host{name: name, thirdParty: p.budget.isThirdParty(name), controls: &p.history.controls}
 		h.arrived, h.idleSince = now, now
 		p.queue.hosts[name] = h
 		p.queue.inPhase[noWork]++
 		if record := p.history.troubles[digest(name)]; record != nil {
-			p.restoreTrouble(now, h, record)
+			p.triage.restoreTrouble(now, h, record)
 		}
 	}
 	return h
@@ -81,12 +81,12 @@ func (q *queue) newTask(h *host, item frontier.Item) *task {
 }
 
 // mayTakeAhead reports whether the crawl has room for URLs that it will not fetch at once.
-func (p *Partition) mayTakeAhead() bool {
+func (p *hosts) mayTakeAhead() bool {
 	return p.queue.tasks < maxSkipped && !p.frontier.Stats().HandFull
 }
 
 // takeFromFrontier puts up to n more of a host's URLs in its lists.
-func (p *Partition) takeFromFrontier(now time.Time, h *host, n int) {
+func (p *hosts) takeFromFrontier(now time.Time, h *host, n int) {
 	if h.ready == 0 || p.queue.tasks >= maxTasks {
 		return
 	}
@@ -98,7 +98,7 @@ func (p *Partition) takeFromFrontier(now time.Time, h *host, n int) {
 }
 
 // takeIn makes a task of a URL that has been taken from the frontier.
-func (p *Partition) takeIn(now time.Time, h *host, item frontier.Item) {
+func (p *hosts) takeIn(now time.Time, h *host, item frontier.Item) {
 	if item.IsEmbed() {
 		p.queue.reserve.taken++
 	}
@@ -109,7 +109,7 @@ func (p *Partition) takeIn(now time.Time, h *host, item frontier.Item) {
 	p.queue.putBack(t)
 }
 
-func (p *Partition) drop(t *task) {
+func (p *hosts) drop(t *task) {
 	t.host.tasks--
 	p.queue.tasks--
 	if t.failures.Failed() || t.unrecorded > 0 {
@@ -135,7 +135,7 @@ func (q *queue) putBack(t *task) {
 
 // hostChanged must follow every change to a host. It tells the frontier and the gate what the
 // host wants, sets its alarm, and forgets it once it has no work left.
-func (p *Partition) hostChanged(now time.Time, h *host) {
+func (p *hosts) hostChanged(now time.Time, h *host) {
 	q := &p.queue
 	if q.hosts[h.name] != h {
 		return // It has just been forgotten.
@@ -146,7 +146,7 @@ func (p *Partition) hostChanged(now time.Time, h *host) {
 	if q.limited && h.gap > 0 {
 		h.trouble.SharesLimit()
 	}
-	p.checkRoom(h)
+	p.budget.checkRoom(h)
 	p.reviewBacklog(h)
 	q.count(h)
 	h.otherWork = p.hasOtherWork(h)
@@ -165,7 +165,7 @@ func (p *Partition) hostChanged(now time.Time, h *host) {
 }
 
 // reviewBacklog notes what the frontier has for a host.
-func (p *Partition) reviewBacklog(h *host) {
+func (p *hosts) reviewBacklog(h *host) {
 	retries, givenUp := len(h.trouble.Retries), h.trouble.GivenUp() != ""
 	h.cramped = retries > fewRetries && p.frontier.Stats().HandFull || h.trouble.NeverAnswered() && !p.mayTakeAhead() && !p.needsOtherProbe(h)
 	hasFailed := h.trouble.InTrouble() || retries > 0 || givenUp
@@ -177,7 +177,7 @@ func (p *Partition) reviewBacklog(h *host) {
 
 // needsOtherProbe reports whether another URL may be served where the host's first few have failed: the
 // host takes connections, or has a bare name that is yet to be tried by http.
-func (p *Partition) needsOtherProbe(h *host) bool {
+func (p *hosts) needsOtherProbe(h *host) bool {
 	if len(h.trouble.Retries) > fewRetries || p.queue.tasks >= maxTasks {
 		return false
 	}
@@ -188,7 +188,7 @@ func (p *Partition) needsOtherProbe(h *host) bool {
 }
 
 // hasOtherWork reports whether a host's last tries can wait. No more URLs wait than the log can count tries for.
-func (p *Partition) hasOtherWork(h *host) bool {
+func (p *hosts) hasOtherWork(h *host) bool {
 	switch {
 	case len(h.trouble.Retries) == 0, h.returned, h.limit != "", len(p.history.tries) >= maxTried, p.queue.tasks >= maxTasks:
 		return false
@@ -204,10 +204,10 @@ func (h *host) isWorthRemembering() bool {
 	return h.paced || h.trouble.HasHistory()
 }
 
-func (p *Partition) setAlarm(now time.Time, h *host, change time.Time) {
+func (p *hosts) setAlarm(now time.Time, h *host, change time.Time) {
 	q, givenUp := &p.queue, h.trouble.GivenUp() != ""
 	switch {
-	case givenUp && h.newPages()+len(h.trouble.Retries) > 0, p.hasLinksToDrop(h):
+	case givenUp && h.newPages()+len(h.trouble.Retries) > 0, p.budget.hasLinksToDrop(h):
 		q.alarms.set(h, now)
 	case h.trouble.Overdue() && !givenUp && now.Before(h.trouble.RestEnd()):
 		q.overdue.set(h, h.trouble.RestEnd())
@@ -216,7 +216,7 @@ func (p *Partition) setAlarm(now time.Time, h *host, change time.Time) {
 	}
 }
 
-func (p *Partition) forget(h *host) {
+func (p *hosts) forget(h *host) {
 	p.history.noteTrouble(h.name, &wire.Trouble{})
 	if h.paced {
 		p.table.ForgetPace(h.name)
@@ -224,13 +224,13 @@ func (p *Partition) forget(h *host) {
 	p.queue.alarms.set(h, time.Time{})
 	p.queue.inPhase[noWork]--
 	p.queue.reserve.forget(h)
-	p.leaveDomain(h)
+	p.budget.leaveDomain(h)
 	delete(p.queue.hosts, h.name)
 }
 
 // refresh applies what has changed in the frontier and at the gate, and the alarms that are due. It returns
 // when it should be called again at the latest.
-func (p *Partition) refresh(now time.Time) time.Time {
+func (p *hosts) refresh(now time.Time) time.Time {
 	q := &p.queue
 	p.frontier.Changed(func(name string, ready int, note string) {
 		h := p.host(now, name)
@@ -240,8 +240,8 @@ func (p *Partition) refresh(now time.Time) time.Time {
 		h.ready = ready
 		p.hostChanged(now, h)
 	})
-	p.applyOthersFailures(now)
-	p.releaseHeld(now)
+	p.permits.applyOthersFailures(now)
+	p.budget.releaseHeld(now)
 	for _, turn := range p.table.Recalled() {
 		if v := q.turns[turn]; v != nil {
 			v.recall()
@@ -253,19 +253,19 @@ func (p *Partition) refresh(now time.Time) time.Time {
 	if len(p.local.recalled)+len(p.local.cut) > 0 {
 		p.cfg.Wake()
 	}
-	next := wait.Earliest(p.reviewLimits(now), wait.Earliest(p.reviewDomains(now), p.reviewWindow(now)))
-	next = wait.Earliest(next, wait.Earliest(p.reviewEmbeds(now), p.reviewOverdue(now)))
+	next := wait.Earliest(p.budget.reviewLimits(now), wait.Earliest(p.budget.reviewDomains(now), p.reviewWindow(now)))
+	next = wait.Earliest(next, wait.Earliest(p.budget.reviewEmbeds(now), p.triage.reviewOverdue(now)))
 	for failed := 0; len(q.alarms) > 0 && !q.alarms.next().After(now) && failed < maxFailedAtOnce; {
 		h := q.alarms[0]
-		if h.trouble.GivenUp() != "" && p.throttled() != "" {
+		if h.trouble.GivenUp() != "" && p.commitLog.throttled() != "" {
 			q.alarms.set(h, now.Add(reviewEvery)) // The records of failures need room too.
 			continue
 		}
 		if h.limit != "" {
-			failed += max(p.dropLinks(now, h), 1)
+			failed += max(p.budget.dropLinks(now, h), 1)
 		}
 		if h.trouble.GivenUp() != "" {
-			failed += max(p.abandonURLs(now, h), 1)
+			failed += max(p.triage.abandonURLs(now, h), 1)
 		}
 		p.hostChanged(now, h)
 	}

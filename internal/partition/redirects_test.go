@@ -274,7 +274,7 @@ func TestAnyNumberOfPagesGetThroughTheirChecks(t *testing.T) {
 				for b.visit() {
 				}
 				putOff = max(putOff, b.p.frontier.CountPutOff())
-				if b.commit(); (step%90 == 89 || b.head.Token == 1 && b.p.redirects.isFull(true)) && b.ending == nil {
+				if b.commit(); (step%90 == 89 || b.head.Token == 1 && b.p.chains.redirects.isFull(true)) && b.ending == nil {
 					b.takeOver()
 				}
 			}

@@ -23,20 +23,35 @@ const findsWait = 10 * time.Second
 func (p *Partition) Rendered(now time.Time, job *wire.RenderJob, reply *wire.RenderReply) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !p.closed {
-		p.noteNeeds(reply.GetNeeds())
+	if !p.departure.closed {
+		p.results.noteNeeds(reply.GetNeeds())
 		if n := reply.GetSkips()[string(crawl.SkipInCollection)]; n > 0 && reply.Missing == 0 { // Each round reports them all.
 			p.counts.Skips[string(crawl.SkipInCollection)] += n
 		}
-		p.keepConsent(now, reply.GetConsent())
-		p.renders.Rendered(now, job, reply)
+		p.jars.keepConsent(now, reply.GetConsent())
+		p.intake.renders.Rendered(now, job, reply)
 		p.cfg.Wake()
 	}
 }
 
 // renderedCrawl implements rendering.Crawl.
 type renderedCrawl struct {
-	*Partition
+	*common
+	intake    *intake
+	changes   *changes   // owned by commitLog
+	embedWait *embedWait // owned by budget
+	limits    *limits    // owned by budget
+	queue     *queue     // owned by hosts
+	stopBy    *time.Time // owned by departure
+	budget    interface{ inOutage() bool }
+	results   interface {
+		judgeRendered(page *wire.RenderPage, reply *wire.RenderReply) (crawl.Entry, crawl.Links)
+	}
+	tally interface {
+		warn(code crawl.WarningCode, n int64, exampleURL string) *wire.Warning
+		warnOfSchemes(from crawl.Entry, n int64)
+	}
+
 	encodedTerms *wire.Terms
 }
 
@@ -47,7 +62,7 @@ func (p *renderedCrawl) Progress() rendering.Progress {
 		Settled:   p.counts.Saved + p.counts.Failed,
 		Exhausted: p.frontier.Stats().Exhausted,
 		Stopping:  !p.stopBy.IsZero(),
-		InOutage:  p.inOutage(),
+		InOutage:  p.budget.inOutage(),
 		AtLimit:   p.limits.reached != "",
 
 		DroppedTiles: p.counts.Skips[string(crawl.SkipTiles)] > 0,
@@ -84,19 +99,19 @@ func (p *renderedCrawl) Prospect(name string) rendering.Prospect {
 }
 
 func (p *renderedCrawl) AddFinds(page *wire.RenderPage, reply *wire.RenderReply) int64 {
-	from, links := p.judgeRendered(page, reply)
-	found, left := p.addLinks(from, cookies.Own(string(page.OwnIds)).HandToEmbeds(links)), p.leftOut(from, reply.Skips)
+	from, links := p.results.judgeRendered(page, reply)
+	found, left := p.intake.addLinks(from, cookies.Own(string(page.OwnIds)).HandToEmbeds(links)), p.intake.leftOut(from, reply.Skips)
 	for link := range crawl.Links(reply.Links).Each() {
 		left.Outside = left.Outside || from.MayLose(link)
 	}
 	left.ByScripts = left.Outside || len(reply.Skips) > 0
-	p.rereads.Note(left)
+	p.intake.rereads.Note(left)
 	p.frontier.LeaveOut(reply.TooDeep)
 	if reply.Missing == 0 { // Each round reports them all.
-		p.noteLeftOut(reply.LeftOut, from.URL)
-		p.warnOfSchemes(from, leftout.Tally(reply.LeftOut).Sum(string(crawl.SkipScheme)))
+		p.intake.noteLeftOut(reply.LeftOut, from.URL)
+		p.tally.warnOfSchemes(from, leftout.Tally(reply.LeftOut).Sum(string(crawl.SkipScheme)))
 		if n := reply.Skips[string(crawl.SkipSwitch)]; n > 0 {
-			p.warn(crawl.WarnActionSkipped, n, from.URL)
+			p.tally.warn(crawl.WarnActionSkipped, n, from.URL)
 		}
 	}
 	for _, again := range reply.Again {
@@ -113,7 +128,7 @@ func (p *renderedCrawl) AddFinds(page *wire.RenderPage, reply *wire.RenderReply)
 }
 
 func (p *renderedCrawl) Warn(code crawl.WarningCode, count int64, example string) {
-	p.warn(code, count, example)
+	p.tally.warn(code, count, example)
 }
 
 func (p *renderedCrawl) PassOver() {

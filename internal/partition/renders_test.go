@@ -185,7 +185,7 @@ func TestRoutesThatALimitHasStoppedReturnIfItIsLiftedAndAreCountedIfNot(t *testi
 			return &wire.RenderReply{Page: job.Page, Routes: []string{"#/a", "#/b"}}
 		}
 		for step := 0; step < 100 && len(rendered) == 0; step++ {
-			if b.visit(); b.p.renders.Len() > 0 {
+			if b.visit(); b.p.intake.renders.Len() > 0 {
 				b.change(func(spec *crawl.Spec) { spec.Limits.MaxBytes = new(int64(0)) })
 			}
 			b.commit()
@@ -213,8 +213,8 @@ func TestWithoutARendererNothingWaitsOrIsStored(t *testing.T) {
 		}
 		began := b.now
 		b.runToEnd()
-		if b.now.Sub(began) > 5*time.Second || b.p.renders.BeginCommit(true, b.newName).Entry != nil {
-			t.Errorf("%q: it ended after %v, with %v", mode, b.now.Sub(began), b.p.renders.BeginCommit(true, b.newName).Entry)
+		if b.now.Sub(began) > 5*time.Second || b.p.intake.renders.BeginCommit(true, b.newName).Entry != nil {
+			t.Errorf("%q: it ended after %v, with %v", mode, b.now.Sub(began), b.p.intake.renders.BeginCommit(true, b.newName).Entry)
 		}
 		b.wantWarningCounts(want)
 	}
@@ -260,7 +260,7 @@ func TestTooFewRenderersCostACrawlBoundedMemoryAndNoSpeed(t *testing.T) {
 				b.commit()
 				synctest.Wait()
 			}
-			if n := len(b.p.renders.Pages()); mode == crawl.RenderAll {
+			if n := len(b.p.intake.renders.Pages()); mode == crawl.RenderAll {
 				b.wantWarningCounts(nil)
 				if n*128 > rendering.MaxAwaitingBytes {
 					t.Errorf("%d pages wait", n)
@@ -473,7 +473,7 @@ func TestAFileThatAlwaysFailsDoesNotPutRenderingOffUntilTheEnd(t *testing.T) {
 		for w.elapsed() < time.Minute {
 			w.tick()
 		}
-		if n := w.p.renders.Len(); n > 2 { // one waits for its data, and one has just been saved
+		if n := w.p.intake.renders.Len(); n > 2 { // one waits for its data, and one has just been saved
 			t.Errorf("%s: %d pages await a render", name, n)
 		}
 	}
@@ -567,7 +567,7 @@ func TestPagesThatAwaitRendersInTheStoreReturnIfALimitIsLiftedAndAreCountedIfNot
 				b.commit()
 				synctest.Wait()
 			}
-			want, rendered := len(b.p.renders.Pages()), 0
+			want, rendered := len(b.p.intake.renders.Pages()), 0
 			if want == pages {
 				t.Fatal("no page waits in the store")
 			}

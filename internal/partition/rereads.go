@@ -20,11 +20,11 @@ type Rereading struct {
 	*reread.Job
 	Terms *Terms
 
-	p *Partition
+	p *intake
 }
 
 // reviewRereads returns the job to start, if one is due, and otherwise when to look again.
-func (p *Partition) reviewRereads(now time.Time) (*Rereading, time.Time) {
+func (p *intake) reviewRereads(now time.Time) (*Rereading, time.Time) {
 	stats := p.frontier.Stats()
 	if p.rereads.Idle(stats) || !p.stopBy.IsZero() {
 		return nil, time.Time{}
@@ -35,7 +35,7 @@ func (p *Partition) reviewRereads(now time.Time) (*Rereading, time.Time) {
 	if stats.Throttled != "" { // Its links need room like any others.
 		return nil, now.Add(time.Second)
 	}
-	excluded := func(url string) bool { excluded, _ := p.seemsExcluded(url); return excluded }
+	excluded := func(url string) bool { excluded, _ := p.permits.seemsExcluded(url); return excluded }
 	job, next := p.rereads.Next(now, reread.Progress{Settled: p.counts.Saved + p.counts.Failed, Rendering: p.renders.Awaits, Excluded: excluded})
 	if job == nil {
 		return nil, next
@@ -43,10 +43,10 @@ func (p *Partition) reviewRereads(now time.Time) (*Rereading, time.Time) {
 	return &Rereading{Job: job, Terms: p.terms, p: p}, next
 }
 
-func (r *Rereading) locked(step func(*Partition)) {
+func (r *Rereading) locked(step func(*intake)) {
 	r.p.mu.Lock()
 	defer r.p.mu.Unlock()
-	if !r.p.closed {
+	if !*r.p.closed {
 		step(r.p)
 		r.p.cfg.Wake()
 	}
@@ -54,7 +54,7 @@ func (r *Rereading) locked(step func(*Partition)) {
 
 // Read takes what was found in one of the job's pages.
 func (r *Rereading) Read(page int, result *wire.Result) {
-	r.locked(func(p *Partition) {
+	r.locked(func(p *intake) {
 		if why := p.rereads.Found(page); why != 0 {
 			p.applyReading(r.Pages[page], why, result)
 		}
@@ -67,7 +67,7 @@ func (r *Rereading) FetchAgain(page int, seed int64) bool {
 	if !r.Pages[page].WasAddedAfter(seed) {
 		return false
 	}
-	r.locked(func(p *Partition) {
+	r.locked(func(p *intake) {
 		if p.rereads.Found(page) != 0 {
 			p.frontier.FetchAgain(r.Pages[page], strconv.FormatInt(seed, 10))
 		}
@@ -79,7 +79,7 @@ func (r *Rereading) FetchAgain(page int, seed int64) bool {
 const maxShallower = 256
 
 // noteShallower keeps the depth of a better way to a URL that has gone wrong, since its record has only the first.
-func (p *Partition) noteShallower(e crawl.Entry, why frontier.Reason) {
+func (p *intake) noteShallower(e crawl.Entry, why frontier.Reason) {
 	if !p.spec.Scope.MindsDepth() || why&(frontier.Shallower|frontier.NowASeed|frontier.NowAPage) == 0 {
 		return
 	}
@@ -96,7 +96,7 @@ func (p *Partition) noteShallower(e crawl.Entry, why frontier.Reason) {
 }
 
 // shallowerWays returns wire.Position.Shallower.
-func (p *Partition) shallowerWays() map[uint64]uint32 {
+func (p *intake) shallowerWays() map[uint64]uint32 {
 	ways := map[uint64]uint32{crawl.UnreadRetryKeys: 0}
 	maps.Copy(ways, p.counts.Shallower)
 	if !p.rereads.LeavesUnread(p.frontier.Stats()) {
@@ -107,7 +107,7 @@ func (p *Partition) shallowerWays() map[uint64]uint32 {
 
 // Surveyed takes what a retry's survey has found at a place that is one of the job's pages.
 func (r *Rereading) Surveyed(page int, next []crawl.Entry) {
-	r.locked(func(p *Partition) {
+	r.locked(func(p *intake) {
 		if p.rereads.Found(page) != 0 {
 			p.frontier.Pass(next)
 		}
@@ -120,18 +120,18 @@ func wentWrong(result *wire.Result) bool {
 
 // Failed says that the archive has only a record of why one of the job's pages was given up.
 func (r *Rereading) Failed(page int, why crawl.Skip, detail string) {
-	r.locked(func(p *Partition) {
+	r.locked(func(p *intake) {
 		e, reason := r.Pages[page], p.rereads.Found(page)
 		p.noteShallower(e, reason)
 		if routes := e.Routes(); reason&frontier.NewRoutes != 0 { // They came too late for the record, so no retry will know of them.
-			p.warn(crawl.WarnNotRendered, int64(len(routes)), e.URL+archiveindex.Printable(routes[0], ""))
+			p.tally.warn(crawl.WarnNotRendered, int64(len(routes)), e.URL+archiveindex.Printable(routes[0], ""))
 		}
 		switch {
 		case reason&frontier.NowASeed == 0:
 		case why == crawl.FailRobots && detail == "":
-			p.warnBlocked(e)
+			p.tally.warnBlocked(e)
 		default:
-			p.warnFailed(e)
+			p.tally.warnFailed(e)
 		}
 	})
 }
@@ -141,12 +141,12 @@ func (r *Rereading) Listed(now time.Time, pages []crawl.Entry, end int64) {
 	for i := range pages {
 		pages[i].Depth += r.Terms.Spec.Retry.DepthOf(pages[i].Seed)
 	}
-	r.locked(func(p *Partition) { p.rereads.Listed(now, pages, end) })
+	r.locked(func(p *intake) { p.rereads.Listed(now, pages, end) })
 }
 
 // End ends the job. Unless it has an error, the archive lacks the pages of which nothing was said.
 func (r *Rereading) End(now time.Time, err error) {
-	r.locked(func(p *Partition) {
+	r.locked(func(p *intake) {
 		if Damaged(err) {
 			p.rereads.EndDamaged(now)
 		} else {
@@ -156,7 +156,7 @@ func (r *Rereading) End(now time.Time, err error) {
 }
 
 // applyReading is the part of saving a page that depends on its rank or on the scope. The page is in all counts already.
-func (p *Partition) applyReading(e crawl.Entry, why frontier.Reason, result *wire.Result) {
+func (p *intake) applyReading(e crawl.Entry, why frontier.Reason, result *wire.Result) {
 	if p.terms.IsRobotsFile(e.URL) {
 		p.frontier.AddAgain(e, p.vetLinks(e, result.Links))
 		return
@@ -164,8 +164,8 @@ func (p *Partition) applyReading(e crawl.Entry, why frontier.Reason, result *wir
 	if wentWrong(result) {
 		p.noteShallower(e, why)
 	}
-	p.takeFromCollection(result)
-	from, links := p.judgeAgain(e.InCharset(result.Charset), result)
+	p.results.takeFromCollection(result)
+	from, links := p.results.judgeAgain(e.InCharset(result.Charset), result)
 	links, _, _ = p.tiles.fit(links, p.maxTiles()) // The first reading has counted them.
 	p.frontier.AddAgain(from, p.vetLinks(e, links))
 	p.noteUnfollowed(e, result)
@@ -174,7 +174,7 @@ func (p *Partition) applyReading(e crawl.Entry, why frontier.Reason, result *wir
 		return
 	}
 	if why&frontier.NowASeed != 0 {
-		p.warnOfStatus(e, int(result.Status), hasTarget(result))
+		p.tally.warnOfStatus(e, int(result.Status), hasTarget(result))
 	}
 	if e.IsSeed() && !hasTarget(result) {
 		p.trySitemap(e)
@@ -188,21 +188,21 @@ func (p *Partition) applyReading(e crawl.Entry, why frontier.Reason, result *wir
 }
 
 // reviewScope must follow each assignment, and is told whether the crawl had seed lists before that.
-func (p *Partition) reviewScope(wasListed bool) {
+func (p *intake) reviewScope(wasListed bool) {
 	p.frontier.MindDepth(p.spec.Scope.MindsDepth())
 	if p.rereads.LiftsExclusion(p.spec.Scope) {
 		p.frontier.BeginSeedReview()
 		if n := p.counts.Skips[string(crawl.FailExcluded)] - p.frontier.CountSetAside(); n > 0 {
-			p.warn(crawl.WarnStillExcluded, 0, "").Count = n
+			p.tally.warn(crawl.WarnStillExcluded, 0, "").Count = n
 		}
 	}
 	if p.rereads.SetRules(p.spec.Scope, p.renders.Len() > 0) || p.terms.Scope.Listed() != wasListed {
-		p.rereads.Outdate(p.lastID)
+		p.rereads.Outdate(*p.lastID)
 	}
 }
 
 // takeSweep returns what a commit has to hold of the queue, given what the frontier has judged since the last one.
-func (p *Partition) takeSweep(c *frontier.PendingCommit) *wire.Sweep {
+func (p *intake) takeSweep(c *frontier.PendingCommit) *wire.Sweep {
 	p.rereads.Note(reread.LeftOut{Outside: c.LeftOutside})
 	if c.Widened {
 		p.seedAdded()

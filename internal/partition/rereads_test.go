@@ -348,7 +348,7 @@ func TestLinksThatALogOfFormat6HeldBackAreFollowed(t *testing.T) {
 	held := func(url string) *wire.LogEntry {
 		return &wire.LogEntry{Held: &wire.HeldLinks{Pages: []*wire.HeldPage{{Url: "http://h0.test/1", Path: "L", Depth: 1, Links: linking(crawl.HopLink, url).Links}}}}
 	}
-	b.p.restoreBacklog([]*wire.LogEntry{held("http://h0.test/replaced"), held("http://h0.test/held"), {}})
+	b.p.carryover.restoreBacklog([]*wire.LogEntry{held("http://h0.test/replaced"), held("http://h0.test/held"), {}})
 	b.runToEnd()
 	b.wantExactly(map[string]int{"http://h0.test/0": 1, "http://h0.test/held": 1})
 }

@@ -51,7 +51,7 @@ func (v *visit) noteRest(end *wire.VisitEnd, requests int) {
 }
 
 // inheritLongRest makes a new holder wait out the part of the crawl's delay that the gate does not keep.
-func (p *Partition) inheritLongRest(now time.Time, last *wire.LastRequest) {
+func (p *hosts) inheritLongRest(now time.Time, last *wire.LastRequest) {
 	delay := p.spec.Politeness.Delay()
 	if p.token <= 1 || !gate.RestsLong(delay) {
 		return
@@ -67,9 +67,9 @@ func (p *Partition) inheritLongRest(now time.Time, last *wire.LastRequest) {
 }
 
 // lastRequest is for a commit. It is nil while the holder may be making requests.
-func (p *Partition) lastRequest(now time.Time) *wire.LastRequest {
+func (p *hosts) lastRequest(now time.Time) *wire.LastRequest {
 	switch {
-	case p.closed:
+	case *p.closed:
 		last := &wire.LastRequest{NextToken: p.token + 1}
 		if end := p.table.LastEnd(now); !end.IsZero() {
 			last.EndedUnixMs = end.Add(abortMargin).UnixMilli()

@@ -15,59 +15,59 @@ import (
 func (p *Partition) Deliver(now time.Time, result *wire.Result, records pack.Run, spans []*wire.Span) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.closed || p.local.tasks[result.Task] == nil {
+	if p.departure.closed || p.lender.local.tasks[result.Task] == nil {
 		return
 	}
-	p.changes.addRecords(records)
-	p.changes.spans = append(p.changes.spans, spans...)
-	p.applyResult(now, p.takeBack(p.local, result.Task), result)
-	p.checkEnding(now)
+	p.commitLog.changes.addRecords(records)
+	p.commitLog.changes.spans = append(p.commitLog.changes.spans, spans...)
+	p.results.applyResult(now, p.lender.takeBack(p.lender.local, result.Task), result)
+	p.departure.checkEnding(now)
 	p.cfg.Wake()
 }
 
 // applyResult applies a result whose records have just been added to the changes.
-func (p *Partition) applyResult(now time.Time, t *task, result *wire.Result) {
+func (p *results) applyResult(now time.Time, t *task, result *wire.Result) {
 	p.changes.results++
 	t.noteAnswer(now)
-	p.keepCookies(now, t, result)
+	p.jars.keepCookies(now, t, result)
 	switch result.Outcome {
 	case wire.Outcome_CAPTURED:
 		if t.lookup != nil {
 			p.limits.bytes += result.RecordBytes
-			p.lookupAnswered(now, t, result)
+			p.permits.lookupAnswered(now, t, result)
 		} else {
 			if result.Status < http.StatusBadRequest {
-				p.noteEmbed(now, t.host, t.item.Entry, true)
+				p.hosts.noteEmbed(now, t.host, t.item.Entry, true)
 			}
-			p.notePassed(now, t, result)
+			p.triage.notePassed(now, t, result)
 			judgeInnerCookies(t, result)
-			p.answered(now, t, result)
+			p.chains.answered(now, t, result)
 			p.takeFromCollection(result) // What is new today goes before what earlier runs have left.
 		}
 	case wire.Outcome_UNRECORDED:
-		p.retryUnrecorded(now, t)
-		p.unrecorded = slices.MaxFunc([]time.Time{now.Add(unrecordedBackoff), t.failures.Due()}, time.Time.Compare).Add(unrecordedBackoff)
+		p.triage.retryUnrecorded(now, t)
+		*p.unrecorded = slices.MaxFunc([]time.Time{now.Add(unrecordedBackoff), t.failures.Due()}, time.Time.Compare).Add(unrecordedBackoff)
 	case wire.Outcome_ASK_AGAIN:
 		if t.firstAnswer != nil && !wasTurnedAway(t) {
-			p.judgeLaterAnswer(now, t, result.Redirect.GetTarget())
-		} else if !result.WantsCookies || !p.askWithInnerCookies(now, t, "") {
+			p.chains.judgeLaterAnswer(now, t, result.Redirect.GetTarget())
+		} else if !result.WantsCookies || !p.jars.askWithInnerCookies(now, t, "") {
 			t.item.Details = crawl.Details(result.Details)
 			p.queue.putBack(t)
 		}
 	case wire.Outcome_UNSENT:
-		p.retryLater(now, t)
+		p.triage.retryLater(now, t)
 	case wire.Outcome_REFUSED:
-		p.addressRefused(now, t, result.Error)
+		p.triage.addressRefused(now, t, result.Error)
 	default:
-		p.fail(now, t, crawl.FailFetch, result.Error)
+		p.tally.fail(now, t, crawl.FailFetch, result.Error)
 	}
-	p.hostChanged(now, t.host)
+	p.hosts.hostChanged(now, t.host)
 	if p.changes.bytes > urgentBytes {
 		p.cfg.RequestCommit()
 	}
 }
 
-func (p *Partition) countSkips(skips map[string]int64) {
+func (p *tally) countSkips(skips map[string]int64) {
 	for why, n := range skips {
 		p.counts.Skips[why] += n
 	}

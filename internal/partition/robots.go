@@ -37,15 +37,15 @@ type lookup struct {
 // the crawl came there for an embed. A nil lookup wants none.
 func (l *lookup) wantsSitemaps() bool { return l != nil && l.page.WantsSitemaps() }
 
-func (p *Partition) obeysRobots() bool { return p.spec.Politeness.ReadsRobots() }
+func (p *permits) obeysRobots() bool { return p.spec.Politeness.ReadsRobots() }
 
 // robotsBind reports whether robots.txt decides on a URL.
-func (p *Partition) robotsBind(page crawl.Entry) bool {
-	return p.obeysRobots() && (p.spec.Politeness.Robots == crawl.RobotsObey || !p.isEmbed(page))
+func (p *permits) robotsBind(page crawl.Entry) bool {
+	return p.obeysRobots() && (p.spec.Politeness.Robots == crawl.RobotsObey || !p.budget.isEmbed(page))
 }
 
 // ignoreRobots ends all that robots.txt has set going: its lookups, its delays, and trouble that was the file's alone.
-func (p *Partition) ignoreRobots(now time.Time) {
+func (p *permits) ignoreRobots(now time.Time) {
 	for _, v := range p.queue.turns {
 		if v.test == nil && v.tasks[0].lookup != nil {
 			v.loan.cut = append(v.loan.cut, v.id)
@@ -53,7 +53,7 @@ func (p *Partition) ignoreRobots(now time.Time) {
 	}
 	for _, h := range p.queue.hosts {
 		if h.trouble.IgnoreRobots(now) {
-			p.remember(now, h)
+			p.triage.remember(now, h)
 		}
 		h.crawlDelay = 0
 		p.table.ForgetCrawlDelay(now, h.name)
@@ -63,7 +63,7 @@ func (p *Partition) ignoreRobots(now time.Time) {
 
 // checkRobots checks a page against its origin's rules, and starts a lookup if
 // they are not known. That lookup then has the page.
-func (p *Partition) checkRobots(now time.Time, t *task) verdict {
+func (p *permits) checkRobots(now time.Time, t *task) verdict {
 	origin := weburl.Origin(t.item.URL)
 	e := p.robots.Get(origin)
 	if e != nil {
@@ -88,12 +88,12 @@ func (p *Partition) checkRobots(now time.Time, t *task) verdict {
 }
 
 // applyRobots acts on what the rules say of a page.
-func (p *Partition) applyRobots(now time.Time, t *task, e *robotstxt.Entry, allows bool) verdict {
+func (p *permits) applyRobots(now time.Time, t *task, e *robotstxt.Entry, allows bool) verdict {
 	if !allows {
 		if !e.Guessed {
-			p.noteEmbed(now, t.host, t.item.Entry, false)
+			p.hosts.noteEmbed(now, t.host, t.item.Entry, false)
 		}
-		p.fail(now, t, e.Why, e.Detail)
+		p.tally.fail(now, t, e.Why, e.Detail)
 		return givenUp
 	}
 	t.allowed = true
@@ -101,7 +101,7 @@ func (p *Partition) applyRobots(now time.Time, t *task, e *robotstxt.Entry, allo
 }
 
 // obeyDelay keeps a host to the longest Crawl-delay of its origins. Only the origin that asked for that can lower it.
-func (p *Partition) obeyDelay(now time.Time, h *host, e *robotstxt.Entry) {
+func (p *permits) obeyDelay(now time.Time, h *host, e *robotstxt.Entry) {
 	delay := e.Rules.CrawlDelay()
 	if delay < h.crawlDelay && e.Origin == h.delayOrigin && !e.Guessed {
 		h.crawlDelay = 0
@@ -114,7 +114,7 @@ func (p *Partition) obeyDelay(now time.Time, h *host, e *robotstxt.Entry) {
 }
 
 // beginLookup begins a lookup for the origin of a page. The host's pages wait for it.
-func (p *Partition) beginLookup(now time.Time, t *task) {
+func (p *permits) beginLookup(now time.Time, t *task) {
 	h := t.host
 	l := &lookup{origin: weburl.Origin(t.item.URL), page: t.item.Entry, waiting: t, host: h, probe: h.trouble.InTrouble()}
 	h.blocked, h.blockedBy = true, t
@@ -123,8 +123,8 @@ func (p *Partition) beginLookup(now time.Time, t *task) {
 }
 
 // queueLookup queues the next request of a lookup, at whichever host it has led to.
-func (p *Partition) queueLookup(now time.Time, l *lookup, url string) *host {
-	h := p.host(now, weburl.Host(url))
+func (p *permits) queueLookup(now time.Time, l *lookup, url string) *host {
+	h := p.hosts.host(now, weburl.Host(url))
 	t := p.queue.newTask(h, frontier.Item{Entry: crawl.Entry{URL: url, Depth: l.page.Depth}})
 	t.lookup = l
 	p.queue.putBack(t)
@@ -132,8 +132,8 @@ func (p *Partition) queueLookup(now time.Time, l *lookup, url string) *host {
 }
 
 // endLookup drops the latest request of a lookup, and returns the host that it had blocked.
-func (p *Partition) endLookup(t *task) *host {
-	p.drop(t)
+func (p *permits) endLookup(t *task) *host {
+	p.hosts.drop(t)
 	l := t.lookup
 	l.host.blocked, l.host.blockedBy = false, nil
 	if l.waiting != nil {
@@ -143,28 +143,28 @@ func (p *Partition) endLookup(t *task) *host {
 }
 
 // cancelLookups ends the lookups that wait for a turn at a host.
-func (p *Partition) cancelLookups(now time.Time, h *host) {
+func (p *permits) cancelLookups(now time.Time, h *host) {
 	for len(h.lookups) > 0 {
-		p.hostChanged(now, p.endLookup(takeAt(&h.lookups, 0)))
+		p.hosts.hostChanged(now, p.endLookup(takeAt(&h.lookups, 0)))
 	}
 }
 
 // cancelIfNeedless ends a lookup if its page has been excluded since it began, or robots.txt is now ignored, and
 // reports whether it did. If the host has other pages, the next of them begins a new one.
-func (p *Partition) cancelIfNeedless(now time.Time, t *task) bool {
+func (p *permits) cancelIfNeedless(now time.Time, t *task) bool {
 	l := t.lookup
 	if excluded, _ := p.excludedAtOnce(l.page.URL); !excluded && p.robotsBind(l.page) {
 		return false
 	}
-	p.hostChanged(now, p.endLookup(t))
+	p.hosts.hostChanged(now, p.endLookup(t))
 	return true
 }
 
 // lookupFailed settles a failed request of a lookup. Wherever redirects have led it, the
 // failure is that of the host whose rules were sought, and of the page that waits for them.
-func (p *Partition) lookupFailed(now time.Time, t *task, f *wire.Failure, inOutage bool) {
+func (p *permits) lookupFailed(now time.Time, t *task, f *wire.Failure, inOutage bool) {
 	if !p.robotsBind(t.lookup.page) {
-		p.hostChanged(now, p.endLookup(t))
+		p.hosts.hostChanged(now, p.endLookup(t))
 		return
 	}
 	l, old := t.lookup, p.robots.Get(t.lookup.origin)
@@ -175,16 +175,16 @@ func (p *Partition) lookupFailed(now time.Time, t *task, f *wire.Failure, inOuta
 	detail := f.Error
 	f.Error = robotsError + detail
 	p.shareFailure(now, l, f)
-	if p.pageFailed(now, l.waiting, trouble.Visit{Probe: l.probe}, p.describeFailure(l.page, f, inOutage)) {
+	if p.triage.pageFailed(now, l.waiting, trouble.Visit{Probe: l.probe}, p.triage.describeFailure(l.page, f, inOutage)) {
 		p.abandonLookup(now, t, crawl.FailFetch, detail) // The host is well, but not at this scheme or port.
 		return
 	}
 	l.waiting = nil
-	p.hostChanged(now, p.endLookup(t))
+	p.hosts.hostChanged(now, p.endLookup(t))
 }
 
 // lookupAnswered continues a lookup with the response to one of its requests.
-func (p *Partition) lookupAnswered(now time.Time, t *task, result *wire.Result) {
+func (p *permits) lookupAnswered(now time.Time, t *task, result *wire.Result) {
 	if result.Status >= http.StatusInternalServerError {
 		p.abandonLookup(now, t, crawl.FailRobots, http.StatusText(int(result.Status)))
 		return
@@ -199,19 +199,19 @@ func (p *Partition) lookupAnswered(now time.Time, t *task, result *wire.Result) 
 	}
 	l := t.lookup
 	if result.RobotsRedirect != "" && l.redirects < RobotsRedirects {
-		p.drop(t)
+		p.hosts.drop(t)
 		l.redirects++
-		p.hostChanged(now, p.queueLookup(now, l, result.RobotsRedirect))
+		p.hosts.hostChanged(now, p.queueLookup(now, l, result.RobotsRedirect))
 		return
 	}
-	p.robotsServed(now, l)
+	p.triage.robotsServed(now, l)
 	if len(result.Links) > 0 {
 		from := l.page
 		from.URL = t.item.URL
-		p.addLinks(from, result.Links)
+		p.intake.addLinks(from, result.Links)
 	}
 	p.frontier.NoteFetched(l.page, l.origin+robotsPath)
-	p.rereads.Saved(crawl.Entry{URL: l.origin + robotsPath}, result.Task, p.leftOut(l.page, result.Skips))
+	p.rereads.Saved(crawl.Entry{URL: l.origin + robotsPath}, result.Task, p.intake.leftOut(l.page, result.Skips))
 	e := &robotstxt.Entry{Origin: l.origin, Rules: rules, Expires: now.Add(robotsLifetime), Why: crawl.FailRobots}
 	e.ForEmbeds = !l.wantsSitemaps() && result.Status < http.StatusMultipleChoices
 	if p.speaksForOthers(l, result.Status) {
@@ -223,7 +223,7 @@ func (p *Partition) lookupAnswered(now time.Time, t *task, result *wire.Result) 
 
 // abandonLookup ends a lookup that could not reach the file. The rules that were
 // known before stay in force; without any, RFC 9309 forbids everything.
-func (p *Partition) abandonLookup(now time.Time, t *task, why crawl.Skip, detail string) {
+func (p *permits) abandonLookup(now time.Time, t *task, why crawl.Skip, detail string) {
 	e := robotstxt.Entry{Origin: t.lookup.origin, Rules: robots.DenyAll(), Why: why, Detail: robotsError + detail, Guessed: true}
 	if old := p.robots.Get(e.Origin); old.Serves(t.lookup.page) && !old.Guessed {
 		e = *old
@@ -232,7 +232,7 @@ func (p *Partition) abandonLookup(now time.Time, t *task, why crawl.Skip, detail
 	p.finishLookup(now, t, &e)
 }
 
-func (p *Partition) finishLookup(now time.Time, t *task, e *robotstxt.Entry) {
+func (p *permits) finishLookup(now time.Time, t *task, e *robotstxt.Entry) {
 	p.robots.Put(e)
 	h := p.endLookup(t)
 	p.obeyDelay(now, h, e)
@@ -244,5 +244,5 @@ func (p *Partition) finishLookup(now time.Time, t *task, e *robotstxt.Entry) {
 		}
 		return p.robotsBind(t.item.Entry) && e.Serves(t.item.Entry) && p.checkRobots(now, t) == givenUp
 	})
-	p.hostChanged(now, h)
+	p.hosts.hostChanged(now, h)
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-func (p *Partition) save(t *task, result *wire.Result) {
+func (p *results) save(t *task, result *wire.Result) {
 	failpoint.PoisonHolder(t.item.URL)
 	redirects := t.item.IsSeed() && hasTarget(result)
 	if t.item.IsSeed() && p.spec.OnlyNew != nil {
@@ -14,28 +14,28 @@ func (p *Partition) save(t *task, result *wire.Result) {
 	}
 	if t.item.IsSeed() && !redirects {
 		p.history.noteAnswer(seedKey(weburl.Origin(t.item.URL)))
-		p.trySitemap(t.item.Entry)
+		p.intake.trySitemap(t.item.Entry)
 	}
 	noteTwin(p.history, t.item.Entry, result)
 	if redirects && !p.spec.IsRetry() {
-		p.warnOfFolder(t.item.URL, result.Links)
+		p.intake.warnOfFolder(t.item.URL, result.Links)
 	}
-	p.warnOfResponse(t.item.Entry, result, redirects)
-	p.watchSession(t.item.Entry, result)
+	p.tally.warnOfResponse(t.item.Entry, result, redirects)
+	p.tally.watchSession(t.item.Entry, result)
 	p.renders.Offer(t.item.Entry, result, p.seedRoutes.Of(t.item.Entry))
-	if !p.plantLateLinks(t, result) {
-		p.chargeLimits(t, result, p.follow(t.item.Entry, result))
+	if !p.intake.plantLateLinks(t, result) {
+		p.budget.chargeLimits(t, result, p.intake.follow(t.item.Entry, result))
 	}
-	p.returnFromTwin(t.item.Entry, result)
+	p.hosts.returnFromTwin(t.item.Entry, result)
 	if result.Status/100 != 3 {
 		p.frontier.DoneForGood(t.item)
 		p.rereads.SavedForGood(t.item.Entry)
 	}
-	p.settle(t)
+	p.chains.settle(t)
 	p.counts.Saved++
-	p.countSkips(result.Skips)
+	p.tally.countSkips(result.Skips)
 	p.counts.Outside = countOutside(p.counts.Outside, result.Outside)
-	p.noteLeftOut(result.LeftOut, t.item.URL)
+	p.intake.noteLeftOut(result.LeftOut, t.item.URL)
 	if p.resumed {
 		p.resumed = false
 		p.cfg.RequestCommit() // recovery ends with this page's commit

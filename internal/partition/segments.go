@@ -96,7 +96,7 @@ func (t *track) mayHave(skipped int) bool {
 }
 
 // skipSegment reports whether it has put a task off, or given it up.
-func (p *Partition) skipSegment(now time.Time, t *task) bool {
+func (p *intake) skipSegment(now time.Time, t *task) bool {
 	track := p.content.segments.of(t.item.Entry)
 	if !track.isSampled() || digest(t.item.URL)%segmentSample == 0 || t.checkKey != 0 {
 		return false
@@ -107,11 +107,11 @@ func (p *Partition) skipSegment(now time.Time, t *task) bool {
 		item.Details = item.Details.With(crawl.Skipped, strconv.Itoa(track.skipped))
 		track.skipped++
 		p.frontier.PutOff(item)
-		p.drop(t)
+		p.hosts.drop(t)
 	case track.mayHave(skipped):
 		return false
 	default:
-		p.fail(now, t, crawl.FailFetch, "hundreds of the film's segments before it are missing")
+		p.tally.fail(now, t, crawl.FailFetch, "hundreds of the film's segments before it are missing")
 	}
 	return true
 }

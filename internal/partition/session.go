@@ -8,7 +8,7 @@ import (
 )
 
 // watchSession notices a session that has ended without an error: a site's seed offered only to sign out, and a later page offers only to sign in.
-func (p *Partition) watchSession(e crawl.Entry, result *wire.Result) {
+func (p *tally) watchSession(e crawl.Entry, result *wire.Result) {
 	if !p.spec.HasSession() || e.IsEmbed() || result.Status/100 != 2 {
 		return
 	}

@@ -17,7 +17,7 @@ import (
 
 // othersRobots takes into the cache the rules that another crawl has fetched, if the gate shares
 // them. They name no sitemaps, so they serve only embeds.
-func (p *Partition) othersRobots(now time.Time, t *task) *robotstxt.Entry {
+func (p *permits) othersRobots(now time.Time, t *task) *robotstxt.Entry {
 	if !t.item.IsEmbed() || !p.goesByOthers(t.host) {
 		return nil
 	}
@@ -33,11 +33,11 @@ func (p *Partition) othersRobots(now time.Time, t *task) *robotstxt.Entry {
 }
 
 // asksPlainly reports whether the crawl's requests for robots.txt are like those of any other, cookies apart.
-func (p *Partition) asksPlainly() bool { return !p.spec.HasSecrets() && p.spec.UserAgent == "" }
+func (p *permits) asksPlainly() bool { return !p.spec.HasSecrets() && p.spec.UserAgent == "" }
 
 // goesByOthers reports whether the crawl's own lookup at a host would have the same outcome as
 // another's. A retry is made because the outcome may have changed.
-func (p *Partition) goesByOthers(h *host) bool {
+func (p *permits) goesByOthers(h *host) bool {
 	if p.spec.Politeness.Robots != crawl.RobotsObey || p.spec.IsRetry() {
 		return false
 	}
@@ -46,23 +46,23 @@ func (p *Partition) goesByOthers(h *host) bool {
 
 // speaksForOthers reports whether other crawls would have had the same outcome of a lookup. A tenant can
 // provoke a refusal with its own headers or user agent, or with cookies that it has had the site set.
-func (p *Partition) speaksForOthers(l *lookup, status int32) bool {
+func (p *permits) speaksForOthers(l *lookup, status int32) bool {
 	badRequest := status == http.StatusBadRequest || status == http.StatusRequestHeaderFieldsTooLarge
 	return l.page.IsEmbed() && p.asksPlainly() && !l.cookies && !badRequest
 }
 
 // shareFailure passes a failed lookup at a third party on to the crawls that wait there, unless
 // the cause may be this crawl's own time limit or this worker's network.
-func (p *Partition) shareFailure(now time.Time, l *lookup, f *wire.Failure) {
+func (p *permits) shareFailure(now time.Time, l *lookup, f *wire.Failure) {
 	limit := p.spec.Limits.FetchTimeout()
-	if p.speaksForOthers(l, f.Status) && (limit == 0 || limit >= trouble.StrangerPatience) && !p.webDown() {
+	if p.speaksForOthers(l, f.Status) && (limit == 0 || limit >= trouble.StrangerPatience) && !p.budget.webDown() {
 		p.table.RobotsFailed(now, l.host.name, &wire.RobotsFailure{Origin: l.origin, Failure: f})
 	}
 }
 
 // applyOthersFailures counts other crawls' failed lookups as this crawl's probes, at third
 // parties that have never answered it.
-func (p *Partition) applyOthersFailures(now time.Time) {
+func (p *permits) applyOthersFailures(now time.Time) {
 	for name, other := range p.table.OthersFailures() {
 		h := p.queue.hosts[name]
 		if h == nil || h.sought != other.Origin { // The host may be well at our scheme and port.
@@ -72,9 +72,9 @@ func (p *Partition) applyOthersFailures(now time.Time) {
 			continue
 		}
 		file := crawl.Entry{URL: other.Origin + robotsPath, Path: string(crawl.HopEmbed)}
-		h.trouble.HostFailed(now, p.describeFailure(file, other.Failure, false))
-		p.remember(now, h)
-		p.hostChanged(now, h)
+		h.trouble.HostFailed(now, p.triage.describeFailure(file, other.Failure, false))
+		p.triage.remember(now, h)
+		p.hosts.hostChanged(now, h)
 		p.cancelLookups(now, h)
 	}
 }

@@ -113,7 +113,7 @@ func TestOnlyAFailureThatTheCrawlWouldHaveMetCountsAsItsProbe(t *testing.T) {
 				other.End(b.now, turn, b.now)
 			}
 		}
-		if h := b.p.queue.hosts["paper.test"]; (h != nil && h.trouble.InTrouble()) != c.counts {
+		if h := b.p.hosts.queue.hosts["paper.test"]; (h != nil && h.trouble.InTrouble()) != c.counts {
 			t.Errorf("%s: the failure has counted: %v", name, !c.counts)
 		}
 	}

@@ -45,12 +45,12 @@ func TestASpanListGivesBackEveryFieldOfItsSpans(t *testing.T) {
 func (b *bench) commitSpans(n int) {
 	for i := range int64(n) {
 		name := pack.Name(100+i/15, "abcdefghijkl-"+strconv.FormatInt(50_000+4*i, 36))
-		b.p.changes.spans = append(b.p.changes.spans, &wire.Span{
+		b.p.commitLog.changes.spans = append(b.p.commitLog.changes.spans, &wire.Span{
 			Ref:     &wire.Ref{Object: name, Offset: 1 << 20, Length: 7000, Crc: 1 << 31},
 			Entries: &wire.Ref{Offset: 1<<20 + 7000, Length: 200, Crc: 1 << 31},
 		})
 	}
-	b.p.changes.results++
+	b.p.commitLog.changes.results++
 	b.commit()
 }
 
@@ -73,7 +73,7 @@ func TestUnsealedSpansTakeLittleMemoryAndCountInThePool(t *testing.T) {
 			t.Errorf("%s, the pool counts %d bytes for %d spans", when, charged, spans)
 		}
 	}
-	b.p.log.checkpointed = b.now.Add(-2 * maxAge) // so that no piece of the log holds them
+	b.p.commitLog.log.checkpointed = b.now.Add(-2 * maxAge) // so that no piece of the log holds them
 	b.commitSpans(spans)
 	wantCharged("after a commit")
 	b.takeOver()
@@ -113,7 +113,7 @@ func TestCrawlsWaitForSealingOnceAllTheirSpansTakeTooMuchMemory(t *testing.T) {
 func TestACommitThatIsAnsweredLateLeavesNoChargeForSpans(t *testing.T) {
 	b := newBench(t, func(*crawl.Spec) {})
 	b.commitSpans(100)
-	b.p.changes.results++
+	b.p.commitLog.changes.results++
 	pending := b.p.BeginCommit(b.now)
 	if err := pending.Prepare(t.Context()); err != nil {
 		t.Fatal(err)

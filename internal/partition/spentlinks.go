@@ -20,19 +20,19 @@ import (
 const maxFirstAnswerBytes = 8 << 10
 
 // askAfterRedirect queues a task again whose redirect may be a refusal. It reports false if the redirect is to be saved.
-func (p *Partition) askAfterRedirect(now time.Time, t *task, r *heldRedirect) bool {
+func (p *chains) askAfterRedirect(now time.Time, t *task, r *heldRedirect) bool {
 	redirect := r.result.Redirect
 	if r.stands || len(redirect.Records) == 0 {
 		return false
 	}
-	if capture.IsPermanent(int(r.result.Status)) && (weburl.RequestURI(redirect.Target) != "/" || !p.lackedIDs(now, t).HasSession()) {
+	if capture.IsPermanent(int(r.result.Status)) && (weburl.RequestURI(redirect.Target) != "/" || !p.jars.lackedIDs(now, t).HasSession()) {
 		return false // The page has moved, unless the site sends visitors without a session to its front page.
 	}
 	isPlainRefusal := cookies.LeadsBack(t.item.Via, redirect.Target) || cookies.Returns(redirect.Target, t.item.URL)
-	if isPlainRefusal || !p.hasOwnVisitor(t) || len(redirect.Records) > maxFirstAnswerBytes {
-		return p.askWithInnerCookies(now, t, redirect.Target)
+	if isPlainRefusal || !p.jars.hasOwnVisitor(t) || len(redirect.Records) > maxFirstAnswerBytes {
+		return p.jars.askWithInnerCookies(now, t, redirect.Target)
 	}
-	if p.nextCookies(now, t, redirect.Target) == "" {
+	if p.jars.nextCookies(now, t, redirect.Target) == "" {
 		return false
 	}
 	t.firstAnswer, t.item.Details = r, t.item.Details.With(crawl.Repeated, "1")
@@ -41,11 +41,11 @@ func (p *Partition) askAfterRedirect(now time.Time, t *task, r *heldRedirect) bo
 }
 
 // judgeLaterAnswer takes the target of a later answer to a task that keeps its first. The target is empty if the answer is no redirect.
-func (p *Partition) judgeLaterAnswer(now time.Time, t *task, target string) {
+func (p *chains) judgeLaterAnswer(now time.Time, t *task, target string) {
 	first, hasWalked := t.firstAnswer, wasTurnedAway(t)
 	t.firstAnswer, t.item.Details = nil, first.item.Details
 	firstTarget := first.result.Redirect.Target
-	if target == "" || hasWalked || !p.askWithInnerCookies(now, t, firstTarget) {
+	if target == "" || hasWalked || !p.jars.askWithInnerCookies(now, t, firstTarget) {
 		first.stands = true
 		p.saveRedirect(now, t, first, false)
 	} else if target != firstTarget {

@@ -69,8 +69,8 @@ func TestAFullWorkerCostsNoPageItsRenderWhateverHoldersDie(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				b := newBackloggedBench(t, pages, 1, "")
-				if held := b.p.renders.Use().ChargedBytes; held > 128<<10 || b.p.renders.Len() != pages {
-					t.Fatalf("%d pages wait, in %d bytes of memory", b.p.renders.Len(), held)
+				if held := b.p.intake.renders.Use().ChargedBytes; held > 128<<10 || b.p.intake.renders.Len() != pages {
+					t.Fatalf("%d pages wait, in %d bytes of memory", b.p.intake.renders.Len(), held)
 				}
 				rendered, random := b.renderAll(), rand.New(rand.NewPCG(seed, 0))
 				for steps := 0; b.ending == nil && steps < 10_000; steps++ {
@@ -94,8 +94,8 @@ func TestAFullWorkerCostsNoPageItsRenderWhateverHoldersDie(t *testing.T) {
 func TestAnotherTenantsStateSendsNoPageToTheStore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const pages = 500
-		if b := newBackloggedBench(t, pages, 100, "another tenant"); len(b.p.renders.Pages()) != pages {
-			t.Errorf("%d of %d pages wait in memory", len(b.p.renders.Pages()), pages)
+		if b := newBackloggedBench(t, pages, 100, "another tenant"); len(b.p.intake.renders.Pages()) != pages {
+			t.Errorf("%d of %d pages wait in memory", len(b.p.intake.renders.Pages()), pages)
 		}
 	})
 }

@@ -26,36 +26,36 @@ type TickResult struct {
 func (p *Partition) Tick(now time.Time) (TickResult, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	result := TickResult{Next: p.expireLoans(now)}
-	result.Closed, result.Visits = p.closed, len(p.queue.turns)
-	if p.closed {
+	result := TickResult{Next: p.lender.expireLoans(now)}
+	result.Closed, result.Visits = p.departure.closed, len(p.hosts.queue.turns)
+	if p.departure.closed {
 		return result, nil
 	}
 	if err := p.frontier.Stats().Err; err != nil {
 		return result, err
 	}
-	result.Next = wait.Earliest(result.Next, p.reviewExcludedSeeds(now))
-	result.Next = wait.Earliest(result.Next, p.refresh(now))
-	if p.renders.Len() > 0 {
-		result.Renders, result.Next = p.renders.Review(now), wait.Earliest(result.Next, now.Add(rendering.Retry))
+	result.Next = wait.Earliest(result.Next, p.permits.reviewExcludedSeeds(now))
+	result.Next = wait.Earliest(result.Next, p.hosts.refresh(now))
+	if p.intake.renders.Len() > 0 {
+		result.Renders, result.Next = p.intake.renders.Review(now), wait.Earliest(result.Next, now.Add(rendering.Retry))
 	}
-	job, next := p.reviewRereads(now)
+	job, next := p.intake.reviewRereads(now)
 	result.Reread, result.Next = job, wait.Earliest(result.Next, next)
-	if !p.checkEnding(now) && !p.stopBy.IsZero() {
-		for _, deadline := range []time.Time{p.stopBy, p.stopBy.Add(sieveGrace)} {
+	if !p.departure.checkEnding(now) && !p.departure.stopBy.IsZero() {
+		for _, deadline := range []time.Time{p.departure.stopBy, p.departure.stopBy.Add(sieveGrace)} {
 			if deadline.After(now) {
 				result.Next = wait.Earliest(result.Next, deadline)
 			}
 		}
 	}
-	result.Round = p.beginRound()
-	if len(p.redirects.awaited) > 0 || p.frontier.CountPutOff() > 0 || p.awaitsBacklog() {
+	result.Round = p.carryover.beginRound()
+	if len(p.chains.redirects.awaited) > 0 || p.frontier.CountPutOff() > 0 || p.carryover.awaitsBacklog() {
 		result.Next = wait.Earliest(result.Next, now.Add(reviewEvery))
 	}
-	if p.wanted {
+	if p.departure.handOver.wanted {
 		result.Next = wait.Earliest(result.Next, now.Add(handOverPoll))
 	}
-	result.Recalled, result.Cut = p.local.takeRecalled()
-	result.Unchecked = p.exclusions.needsCheck()
+	result.Recalled, result.Cut = p.lender.local.takeRecalled()
+	result.Unchecked = p.permits.exclusions.needsCheck()
 	return result, nil
 }

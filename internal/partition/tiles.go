@@ -33,24 +33,24 @@ func (c tileCount) fit(links crawl.Links, most int64) (_ crawl.Links, kept int64
 	return fitting.Links(), kept, cut
 }
 
-func (p *Partition) maxTiles() int64 { return p.spec.MaxTiles(countSeeds(len(p.spec.Seeds), p.lists)) }
+func (p *intake) maxTiles() int64 { return p.spec.MaxTiles(countSeeds(len(p.spec.Seeds), p.lists)) }
 
 // fitTiles returns a descriptor's links without the tiles that the crawl has no room for, and how many tiles remain.
-func (p *Partition) fitTiles(from crawl.Entry, links crawl.Links) (crawl.Links, int64) {
+func (p *intake) fitTiles(from crawl.Entry, links crawl.Links) (crawl.Links, int64) {
 	links, kept, cut := p.tiles.fit(links, p.maxTiles())
 	if n := cut.Sum(string(crawl.SkipTiles)); n > 0 {
 		p.counts.Skips[string(crawl.SkipTiles)] += n
-		p.warn(crawl.WarnTilesLimit, n, from.URL)
+		p.tally.warn(crawl.WarnTilesLimit, n, from.URL)
 		p.noteLeftOut(cut, "")
 	}
 	return links, kept
 }
 
 // stopsTiles reports whether a limit on bytes or time is reached at a host. Those on pages stop no tile.
-func (p *Partition) stopsTiles(h *host) bool {
+func (p *intake) stopsTiles(h *host) bool {
 	limits := &p.spec.Limits
 	if most := limits.MaxBytesPerDomain; most != nil {
-		if used, _ := p.frontier.UsedBy(p.domainOf(h).usage); used.Bytes >= *most {
+		if used, _ := p.frontier.UsedBy(p.budget.domainOf(h).usage); used.Bytes >= *most {
 			return true
 		}
 	}

@@ -57,7 +57,7 @@ func TestLimitsOnBytesStopTiles(t *testing.T) {
 func TestACrawlQueuesOnlySoManyTiles(t *testing.T) {
 	for _, c := range []struct{ files, saved int64 }{{10_000, 7}, {10_001, 20}} {
 		b := newBench(t, func(s *crawl.Spec) { s.Limits.MaxLinkedFiles = &c.files })
-		b.p.tiles = 1_000_000 - 7
+		b.p.intake.tiles = 1_000_000 - 7
 		b.serveTiles(20)
 		b.runToEnd()
 		if saved := int64(len(b.archived()) - 1); saved != c.saved || int64(b.tilesLeftOut()) != 20-saved || b.head.Position.Tiles != 1_000_000-7+saved {

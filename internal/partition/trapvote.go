@@ -16,7 +16,7 @@ type trapVote struct {
 }
 
 // watchForTrap counts a saved page in the vote, and warns of it if its pattern is far ahead.
-func (p *Partition) watchForTrap(e crawl.Entry) {
+func (p *intake) watchForTrap(e crawl.Entry) {
 	if !p.spec.Scope.IsEarlier() || e.IsSeed() || e.IsEmbed() {
 		return
 	}
@@ -28,7 +28,7 @@ func (p *Partition) watchForTrap(e crawl.Entry) {
 		s.pattern = pattern
 		s.lead++
 	default:
-		if w := p.warn(crawl.WarnTrapSuspected, 1, e.URL); w.Exclude != pattern {
+		if w := p.tally.warn(crawl.WarnTrapSuspected, 1, e.URL); w.Exclude != pattern {
 			w.Example, w.Exclude = example(e.URL), pattern
 		}
 	}

@@ -19,7 +19,7 @@ func (p *Partition) AnsweredSite() string {
 	defer p.mu.Unlock()
 	for _, seed := range p.spec.Seeds[:min(len(p.spec.Seeds), maxFailedAtOnce)] {
 		url, err := crawl.ParseSeed(seed)
-		if err == nil && p.history.hasAnswered(weburl.Origin(url)) {
+		if err == nil && p.triage.history.hasAnswered(weburl.Origin(url)) {
 			return weburl.Origin(url)
 		}
 	}
@@ -29,14 +29,14 @@ func (p *Partition) AnsweredSite() string {
 // seedKey is the name under which history remembers that an origin has served a seed, and not only redirected it.
 func seedKey(origin string) string { return origin + " seed" }
 
-func (p *Partition) troubleTerms() trouble.Terms {
-	q := &p.queue
+func (p *triage) troubleTerms() trouble.Terms {
+	q := p.queue
 	return trouble.Terms{Patience: p.spec.Limits.HostPatience(), Troubled: q.inPhase[resting] + q.inPhase[overdue] + int(q.window.troubled())}
 }
 
 // applyOutcomes applies what a visit's requests have shown about their host. It goes by the end of
 // the visit, since results come later and in any order: a borrower first stores its pages.
-func (p *Partition) applyOutcomes(now time.Time, h *host, v *visit, tried int, end *wire.VisitEnd) {
+func (p *triage) applyOutcomes(now time.Time, h *host, v *visit, tried int, end *wire.VisitEnd) {
 	if v.test != nil {
 		p.testEnded(now, h, v, end)
 		return
@@ -55,33 +55,33 @@ func (p *Partition) applyOutcomes(now time.Time, h *host, v *visit, tried int, e
 	}
 	t := v.tasks[answered]
 	if !f.HasResult {
-		p.takeBack(v.loan, v.taskID(answered))
+		p.lender.takeBack(v.loan, v.taskID(answered))
 		p.changes.results++
 	}
 	switch {
 	case t.lookup != nil:
-		p.lookupFailed(now, t, f, v.inOutage)
+		p.permits.lookupFailed(now, t, f, v.inOutage)
 	case f.HasResult: // It was the last try, and its response is saved.
 	case p.pageFailed(now, t, v.Visit, p.describeFailure(t.item.Entry, f, v.inOutage)):
-		p.fail(now, t, crawl.FailFetch, f.Error)
+		p.tally.fail(now, t, crawl.FailFetch, f.Error)
 	}
 }
 
 // addressRefused settles a task whose host has no address that may be dialled. At a site that
 // has answered, that is more likely a passing fault of DNS, like a name that vanishes.
-func (p *Partition) addressRefused(now time.Time, t *task, detail string) {
+func (p *triage) addressRefused(now time.Time, t *task, detail string) {
 	f := &wire.Failure{Kind: wire.Failure_UNREACHABLE, Error: detail}
 	switch {
 	case p.standing(t.item.Entry, f) != wire.HostStanding_ANSWERED:
-		p.fail(now, t, crawl.FailRefused, detail)
+		p.tally.fail(now, t, crawl.FailRefused, detail)
 	case t.lookup != nil:
-		p.lookupFailed(now, t, f, false)
+		p.permits.lookupFailed(now, t, f, false)
 	default: // That is never a page's own fault, and so not its last try.
 		p.pageFailed(now, t, trouble.Visit{Probe: t.host.trouble.InTrouble()}, p.describeFailure(t.item.Entry, f, false))
 	}
 }
 
-func (p *Partition) pagesServed(now time.Time, h *host, v *visit, answers []wire.Answer) {
+func (p *triage) pagesServed(now time.Time, h *host, v *visit, answers []wire.Answer) {
 	for i, answer := range answers {
 		page := v.tasks[i].item.Entry
 		p.history.noteAnswer(weburl.Origin(page.URL))
@@ -99,7 +99,7 @@ func (p *Partition) pagesServed(now time.Time, h *host, v *visit, answers []wire
 }
 
 // paceAnswers tells the gate of good answers from a host that it may have to slow, or may speed up again.
-func (p *Partition) paceAnswers(now time.Time, h *host, v *visit, answers []wire.Answer) {
+func (p *triage) paceAnswers(now time.Time, h *host, v *visit, answers []wire.Answer) {
 	served := len(answers)
 	if answers[served-1] == wire.Answer_FORBIDDEN {
 		served--
@@ -119,12 +119,12 @@ func (p *Partition) paceAnswers(now time.Time, h *host, v *visit, answers []wire
 	}
 }
 
-func (p *Partition) refused(now time.Time, h *host) {
+func (p *triage) refused(now time.Time, h *host) {
 	h.paced, h.gap = true, p.table.Refused(now, h.name, h.trouble.Failures())
 }
 
 // robotsServed follows the good answer that ends a lookup.
-func (p *Partition) robotsServed(now time.Time, l *lookup) {
+func (p *triage) robotsServed(now time.Time, l *lookup) {
 	p.history.noteAnswer(l.origin)
 	p.queue.answeredAt = now
 	if h := l.host; h.trouble.HasHistory() {
@@ -135,7 +135,7 @@ func (p *Partition) robotsServed(now time.Time, l *lookup) {
 
 // notePassed learns from a page that is served although it had failed. It goes by the
 // result, and not by the end of the visit, so that the lesson is committed with the page.
-func (p *Partition) notePassed(now time.Time, t *task, result *wire.Result) {
+func (p *triage) notePassed(now time.Time, t *task, result *wire.Result) {
 	if t.failures.Failed() && !crawl.IsTrouble(int(result.Status)) && !result.Truncated {
 		// Hosts often share a limit, so what one has shown counts for the others that refuse requests.
 		p.queue.limited = t.host.trouble.Passed(t.Page()) || p.queue.limited
@@ -145,15 +145,15 @@ func (p *Partition) notePassed(now time.Time, t *task, result *wire.Result) {
 
 // describeFailure adds what the crawl knows to a failed request for the sake of page. One that began
 // while we had no route may have timed out after that.
-func (p *Partition) describeFailure(page crawl.Entry, f *wire.Failure, beganInOutage bool) *trouble.Failure {
+func (p *triage) describeFailure(page crawl.Entry, f *wire.Failure, beganInOutage bool) *trouble.Failure {
 	return &trouble.Failure{
 		Failure: f, Terms: p.troubleTerms(), Origin: weburl.Origin(page.URL), Standing: p.standing(page, f),
-		Robots: strings.HasPrefix(f.Error, robotsError), Excused: beganInOutage || p.webDown(), Resumed: p.resumed,
+		Robots: strings.HasPrefix(f.Error, robotsError), Excused: beganInOutage || p.budget.webDown(), Resumed: *p.resumed,
 	}
 }
 
 // standing is that of a page's site, after a failure.
-func (p *Partition) standing(page crawl.Entry, f *wire.Failure) wire.HostStanding {
+func (p *triage) standing(page crawl.Entry, f *wire.Failure) wire.HostStanding {
 	switch {
 	case p.history.hasAnswered(weburl.Origin(page.URL)):
 		return wire.HostStanding_ANSWERED
@@ -169,8 +169,8 @@ func (p *Partition) standing(page crawl.Entry, f *wire.Failure) wire.HostStandin
 
 // pageFailed settles a failed request for a page, or for the robots.txt that it waited for.
 // It reports whether that was the page's last try. If not, the page waits for its next.
-func (p *Partition) pageFailed(now time.Time, t *task, v trouble.Visit, f *trouble.Failure) (last bool) {
-	p.tryByHTTP(t, f.Failure)
+func (p *triage) pageFailed(now time.Time, t *task, v trouble.Visit, f *trouble.Failure) (last bool) {
+	p.hosts.tryByHTTP(t, f.Failure)
 	h := t.host
 	h.hangs = time.Duration(f.ElapsedNs) > trouble.FirstRetry
 	left := p.frontier.Queued(h.name) + int64(len(h.pages)+len(h.holderOnly))
@@ -200,7 +200,7 @@ func (p *Partition) pageFailed(now time.Time, t *task, v trouble.Visit, f *troub
 }
 
 // rememberTries has the next commit hold what is known of a page's failures.
-func (p *Partition) rememberTries(t *task) { p.history.noteTries(t.item.Key(), t.tries()) }
+func (p *triage) rememberTries(t *task) { p.history.noteTries(t.item.Key(), t.tries()) }
 
 func (t *task) tries() *wire.Tries {
 	record := t.failures.Record()
@@ -215,7 +215,7 @@ func (h *host) record(now time.Time) *wire.Trouble {
 }
 
 // remember has the next commit hold what is known of a host.
-func (p *Partition) remember(now time.Time, h *host) {
+func (p *triage) remember(now time.Time, h *host) {
 	p.history.noteTrouble(h.name, h.record(now))
 	h.trouble.Pause(now) // hostMemory counts from here.
 	if h.trouble.FirstFailedAt().Equal(now) {
@@ -224,14 +224,14 @@ func (p *Partition) remember(now time.Time, h *host) {
 }
 
 // restoreTrouble continues from what an earlier holder knew of a host.
-func (p *Partition) restoreTrouble(now time.Time, h *host, record *wire.Trouble) {
+func (p *triage) restoreTrouble(now time.Time, h *host, record *wire.Trouble) {
 	h.trouble.Restore(now, record, p.troubleTerms())
 	p.restorePace(now, h, record)
 }
 
-func (p *Partition) restorePace(now time.Time, h *host, record *wire.Trouble) {
+func (p *triage) restorePace(now time.Time, h *host, record *wire.Trouble) {
 	h.trouble.Pause(now) // hostMemory counts from here.
-	if record.Standing != wire.HostStanding_ANSWERED && !p.obeysRobots() {
+	if record.Standing != wire.HostStanding_ANSWERED && !p.permits.obeysRobots() {
 		h.trouble.EndRest(now) // It may have failed only at a robots.txt that no longer matters.
 	}
 	if record.GapMs > 0 {
@@ -241,23 +241,23 @@ func (p *Partition) restorePace(now time.Time, h *host, record *wire.Trouble) {
 }
 
 // rescheduleProbes applies a new host_patience_s, and new exclusions, to the hosts in trouble.
-func (p *Partition) rescheduleProbes(now time.Time) {
+func (p *triage) rescheduleProbes(now time.Time) {
 	for _, h := range p.queue.hosts {
 		if h.trouble.InTrouble() {
 			h.trouble.Schedule(p.troubleTerms())
 			if p.retriesExcluded(h) {
 				h.trouble.EndRest(now)
 			}
-			p.hostChanged(now, h)
+			p.hosts.hostChanged(now, h)
 		}
 	}
 }
 
 // retriesExcluded reports whether the page that has waited longest for a retry is known to be excluded now.
-func (p *Partition) retriesExcluded(h *host) bool {
+func (p *triage) retriesExcluded(h *host) bool {
 	if len(h.trouble.Retries) == 0 {
 		return false
 	}
-	excluded, _ := p.excludedAtOnce(h.trouble.Retries[0].item.URL)
+	excluded, _ := p.permits.excludedAtOnce(h.trouble.Retries[0].item.URL)
 	return excluded
 }

@@ -236,7 +236,7 @@ func (w *troubledWeb) want(pages int, failed int64) {
 			w.t.Errorf("%s is archived %d times", url, times)
 		}
 	}
-	if len(archived) != pages || got.Failed != failed || got.Saved+got.Failed != got.Discovered || len(w.p.history.tries) > 0 {
+	if len(archived) != pages || got.Failed != failed || got.Saved+got.Failed != got.Discovered || len(w.p.triage.history.tries) > 0 {
 		w.t.Errorf("%d pages archived, want %d, and %d failed: %v", len(archived), pages, failed, got)
 	}
 }
@@ -906,7 +906,7 @@ func TestANewHolderIsWokenForARetryThatItFindsWhileLending(t *testing.T) {
 		woken := false
 		w.p.cfg.Wake = func() { woken = true }
 		w.p.Lend(w.now)
-		if due := w.p.queue.alarms.next(); w.p.queue.tasks > 0 {
+		if due := w.p.hosts.queue.alarms.next(); w.p.hosts.queue.tasks > 0 {
 			if due.IsZero() || !woken && (tick.Next.IsZero() || tick.Next.After(due)) {
 				t.Errorf("it sleeps until %v, and the retry is due at %v", tick.Next, due)
 			}
@@ -953,7 +953,7 @@ func TestDeadHostsKeepNoLiveOneWaitingAndAreHeldInBoundedMemory(t *testing.T) {
 		for w.ending == nil && w.elapsed() < 5*time.Minute {
 			w.tick()
 			time.Sleep(step) // for the frontier's background work
-			most = max(most, len(w.p.queue.hosts))
+			most = max(most, len(w.p.hosts.queue.hosts))
 		}
 		w.want(1+live, 2*dead)
 		pages := w.requests(func(r loggedRequest) bool { return r.status == 200 })

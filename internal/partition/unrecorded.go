@@ -12,7 +12,7 @@ import (
 const unrecordedBackoff = trouble.OwnRetry
 
 // retryUnrecorded makes a page wait, ever longer, for a worker that has room for it. That is no fault of the page, so it never fails.
-func (p *Partition) retryUnrecorded(now time.Time, t *task) {
+func (p *triage) retryUnrecorded(now time.Time, t *task) {
 	if t.lookup != nil {
 		p.retryLater(now, t)
 		return
@@ -24,13 +24,13 @@ func (p *Partition) retryUnrecorded(now time.Time, t *task) {
 }
 
 // retryLater makes a task wait after trouble of the worker's own, which costs it no try.
-func (p *Partition) retryLater(now time.Time, t *task) {
+func (p *triage) retryLater(now time.Time, t *task) {
 	if t.lookup == nil {
 		t.failures.Defer(now.Add(unrecordedBackoff))
 		p.queue.putBack(t)
 		return
 	}
-	h := p.endLookup(t)
+	h := p.permits.endLookup(t)
 	h.trouble.Pause(now.Add(unrecordedBackoff))
-	p.hostChanged(now, h)
+	p.hosts.hostChanged(now, h)
 }

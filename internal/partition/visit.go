@@ -38,7 +38,7 @@ func (t *task) noteAnswer(now time.Time) {
 	}
 }
 
-func (p *Partition) recallAll() {
+func (p *lender) recallAll() {
 	for _, v := range p.queue.turns {
 		v.recall()
 	}
@@ -46,19 +46,19 @@ func (p *Partition) recallAll() {
 }
 
 // newVisit puts a visit without requests on a loan.
-func (p *Partition) newVisit(now time.Time, l *loan, turn *gate.Turn, h *host) (*visit, *wire.Visit) {
+func (p *lender) newVisit(now time.Time, l *loan, turn *gate.Turn, h *host) (*visit, *wire.Visit) {
 	p.lastID++
-	v := &visit{id: p.lastID, loan: l, turn: turn, fetching: !h.trouble.InTrouble(), inOutage: p.webDown()}
+	v := &visit{id: p.lastID, loan: l, turn: turn, fetching: !h.trouble.InTrouble(), inOutage: p.budget.webDown()}
 	l.visits[v.id], p.queue.turns[turn] = v, v
 	p.exclusions.steps = stepsPerVisit
-	p.visitBegan(now, v)
-	return v, &wire.Visit{Id: v.id, DelayNs: int64(turn.Delay), EmbedDelayNs: int64(turn.EmbedDelay), Locate: turn.Locate, Cookies: p.cookiesAt(h)}
+	p.budget.visitBegan(now, v)
+	return v, &wire.Visit{Id: v.id, DelayNs: int64(turn.Delay), EmbedDelayNs: int64(turn.EmbedDelay), Locate: turn.Locate, Cookies: p.jars.cookiesAt(h)}
 }
 
-func (p *Partition) startVisit(now time.Time, l *loan, turn *gate.Turn, tasks []*task) *wire.Visit {
+func (p *lender) startVisit(now time.Time, l *loan, turn *gate.Turn, tasks []*task) *wire.Visit {
 	h := tasks[0].host
 	v, lent := p.newVisit(now, l, turn, h)
-	v.tasks, lent.Tasks, lent.ByteRoom = tasks, make([]*wire.Task, len(tasks)), p.byteRoom()
+	v.tasks, lent.Tasks, lent.ByteRoom = tasks, make([]*wire.Task, len(tasks)), p.budget.byteRoom()
 	if tasks[0].lookup == nil {
 		v.Visit = h.trouble.Begin(now, h.gap)
 		h.visits = append(h.visits, v)
@@ -72,7 +72,7 @@ func (p *Partition) startVisit(now time.Time, l *loan, turn *gate.Turn, tasks []
 		lent.Tasks[i] = &wire.Task{
 			Id: p.lastID, Url: t.item.URL, Details: []byte(t.item.Details), Via: t.item.Via, Path: t.item.Path, Depth: t.item.Depth, Seed: t.item.Seed,
 			Robots: t.lookup != nil, Aborts: t.aborts,
-			TimeoutNs: int64(p.timeout(now, t)), Sitemaps: t.lookup.wantsSitemaps(), Unsaved: t.checkKey != 0,
+			TimeoutNs: int64(p.triage.timeout(now, t)), Sitemaps: t.lookup.wantsSitemaps(), Unsaved: t.checkKey != 0,
 		}
 		h.trouble.Brief(v.Visit, t.Page(), lent.Tasks[i])
 		l.tasks[p.lastID] = t
@@ -85,8 +85,8 @@ func (p *Partition) startVisit(now time.Time, l *loan, turn *gate.Turn, tasks []
 			h.retrying++
 		}
 	}
-	p.lendCookies(now, tasks, lent)
-	p.hostChanged(now, h)
+	p.jars.lendCookies(now, tasks, lent)
+	p.hosts.hostChanged(now, h)
 	return lent
 }
 

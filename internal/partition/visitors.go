@@ -25,12 +25,12 @@ func (t *Terms) HasOwnVisitor(e crawl.Entry) bool {
 // keepsVisitorsApart is false for a crawl that is a single visitor: one that is signed in, or shares all its cookies.
 func (t *Terms) keepsVisitorsApart() bool { return !t.Spec.SharesCookies() && !t.Session.SignsIn() }
 
-func (p *Partition) hasOwnVisitor(t *task) bool {
+func (p *jars) hasOwnVisitor(t *task) bool {
 	return t.lookup == nil && p.terms.HasOwnVisitor(t.item.Entry)
 }
 
 // lackedIDs returns the ids of a task's seed that it goes without.
-func (p *Partition) lackedIDs(now time.Time, t *task) cookies.List {
+func (p *jars) lackedIDs(now time.Time, t *task) cookies.List {
 	seeds := p.cookies.For(cookies.FromSeed(t.item.Seed), t.host.name)
 	if len(seeds) == 0 || !p.hasOwnVisitor(t) {
 		return nil
@@ -40,7 +40,7 @@ func (p *Partition) lackedIDs(now time.Time, t *task) cookies.List {
 
 // planWalk takes a task that has been turned away and is being lent, with the cookies that it now gets. If those have
 // other pages' ids, it is told where it can get its own in their place. Its turns are only for its own host.
-func (p *Partition) planWalk(now time.Time, t *task, all cookies.List) {
+func (p *jars) planWalk(now time.Time, t *task, all cookies.List) {
 	details := t.item.Details
 	if !p.hasOwnVisitor(t) || details.Get(crawl.OwnIDs) != "" || len(chainOf(t.item.Entry).HeldIds) > 0 || len(all.IDs().For(now, t.item.URL)) == 0 {
 		return
@@ -49,14 +49,14 @@ func (p *Partition) planWalk(now time.Time, t *task, all cookies.List) {
 	if via := t.item.Via; via != "" && !slices.Contains(way, via) && details.Get(crawl.Chain) == "" {
 		way = append(way, via)
 	}
-	way = slices.DeleteFunc(way, func(url string) bool { return weburl.Host(url) != t.host.name || !p.isStillAllowed(url) })
+	way = slices.DeleteFunc(way, func(url string) bool { return weburl.Host(url) != t.host.name || !p.triage.isStillAllowed(url) })
 	t.item.Details = details.With(crawl.WayToIDs, strings.Join(way, " "))
 }
 
 // holdBackIDs takes the cookies that a link's redirect has set, and returns those that the target gets at first.
 // A link such as /a?l=cy that leads on to /a may have put a choice under its ids, which must not decide how /a is archived.
 // It may also have put a pass there, so the target gets the ids if it turns its visitor away.
-func (p *Partition) holdBackIDs(t *task, chain *wire.Chain, set cookies.List, target string) cookies.List {
+func (p *jars) holdBackIDs(t *task, chain *wire.Chain, set cookies.List, target string) cookies.List {
 	if wasTurnedAway(t) {
 		chain.Cookies = cookies.List(chain.HeldIds).Merged(chain.Cookies)
 	}
@@ -69,7 +69,7 @@ func (p *Partition) holdBackIDs(t *task, chain *wire.Chain, set cookies.List, ta
 }
 
 // handOnIDs takes a response that is being saved, and gives its ids to its embeds. It notes them in the task for those that scripts will ask for.
-func (p *Partition) handOnIDs(now time.Time, t *task, result *wire.Result) {
+func (p *jars) handOnIDs(now time.Time, t *task, result *wire.Result) {
 	if !p.terms.keepsVisitorsApart() || p.spec.Retry.WasSeed(t.item.Entry) || len(result.Cookies) == 0 && t.item.Details.Get(crawl.Chain) == "" {
 		return
 	}
@@ -80,7 +80,7 @@ func (p *Partition) handOnIDs(now time.Time, t *task, result *wire.Result) {
 }
 
 // warnOfLackedSession takes a response that is being saved. It warns if there is a sign that the page needs a session which its visitor lacks.
-func (p *Partition) warnOfLackedSession(now time.Time, t *task, result *wire.Result) {
+func (p *jars) warnOfLackedSession(now time.Time, t *task, result *wire.Result) {
 	if !p.hasOwnVisitor(t) {
 		return
 	}
@@ -91,13 +91,13 @@ func (p *Partition) warnOfLackedSession(now time.Time, t *task, result *wire.Res
 		inDoubt = own+details.Get(crawl.WayToIDs) != "" && (result.WantsCookies || isServed && len(cookies.Own(own)) == 0)
 	}
 	if inDoubt {
-		p.warn(crawl.WarnCookiesForgotten, 1, t.item.URL)
+		p.tally.warn(crawl.WarnCookiesForgotten, 1, t.item.URL)
 	}
 }
 
 // mayLackSeedsState reports whether a seed's session is more than what any newcomer gets. That is likely if the seed's URL
 // chooses a language or a search, or only leads on to the front page. It is possible if the site gives no such id to a page that comes without one.
-func (p *Partition) mayLackSeedsState(now time.Time, t *task, result *wire.Result) bool {
+func (p *jars) mayLackSeedsState(now time.Time, t *task, result *wire.Result) bool {
 	lacked := p.lackedIDs(now, t)
 	if !lacked.HasSession() {
 		return false
@@ -125,7 +125,7 @@ func repeatsChoice(url, cookie, seed string) bool {
 }
 
 // meetsSessions reports whether a page is one of several visitors at a site that gives out ids. It takes the cookies that the page was given.
-func (p *Partition) meetsSessions(e crawl.Entry, given cookies.List) bool {
+func (p *jars) meetsSessions(e crawl.Entry, given cookies.List) bool {
 	return p.terms.HasOwnVisitor(e) &&
 		(given.HasSession() || p.cookies.For(cookies.FromSeed(e.Seed), weburl.Host(e.URL)).HasSession())
 }

@@ -11,10 +11,10 @@ import (
 const maxSearched = 256
 
 // waitsForHosts reports whether hosts that fail, or have yet to answer, are all that the crawl has.
-func (p *Partition) waitsForHosts(now time.Time) bool {
+func (p *hosts) waitsForHosts(now time.Time) bool {
 	q := &p.queue
 	// A host's first request is for robots.txt, or else for a seed, and may hang for a long time.
-	onlyFirstRequests := q.lent > 0 && (p.reserved == 0 || p.counts.Saved == 0)
+	onlyFirstRequests := q.lent > 0 && (*p.reserved == 0 || p.counts.Saved == 0)
 	if onlyFirstRequests && now.Sub(q.answeredAt) > trouble.FirstRetry {
 		return true
 	}
@@ -22,7 +22,7 @@ func (p *Partition) waitsForHosts(now time.Time) bool {
 }
 
 // awaitedURL names one URL for which such a crawl waits. It takes the first in the alphabet, so that the answer does not flicker.
-func (p *Partition) awaitedURL() (first string) {
+func (p *hosts) awaitedURL() (first string) {
 	consider := func(url string) {
 		if first == "" || url < first {
 			first = url

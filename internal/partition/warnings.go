@@ -18,7 +18,7 @@ const maxExampleBytes = 512
 
 // warn adds n to a warning's count, and keeps its first example. Call it in the step
 // that settles the URLs concerned, so that the two are committed together or not at all.
-func (p *Partition) warn(code crawl.WarningCode, n int64, exampleURL string) *wire.Warning {
+func (p *tally) warn(code crawl.WarningCode, n int64, exampleURL string) *wire.Warning {
 	i := slices.IndexFunc(p.counts.Warnings, func(w *wire.Warning) bool { return w.Code == string(code) })
 	if i < 0 {
 		i = len(p.counts.Warnings)
@@ -59,7 +59,7 @@ func countOutside(hosts []*wire.OutsideHost, origins []string) []*wire.OutsideHo
 
 // warnOfResponse notes what a saved response leaves missing. The URL redirects if
 // the crawl goes on to its target.
-func (p *Partition) warnOfResponse(e crawl.Entry, result *wire.Result, redirects bool) {
+func (p *tally) warnOfResponse(e crawl.Entry, result *wire.Result, redirects bool) {
 	p.warnOfStatus(e, int(result.Status), redirects)
 	if crawl.MayHaveExpired(e.URL, int(result.Status)) && !p.spec.Retry.WasSeed(e) {
 		p.warn(crawl.WarnExpired, 1, e.URL)
@@ -72,7 +72,7 @@ func (p *Partition) warnOfResponse(e crawl.Entry, result *wire.Result, redirects
 	}
 	p.warnOfUnfollowed(e, result)
 	p.warnOfSchemes(e, result.Skips[string(crawl.SkipScheme)])
-	if p.lacksHeaders(e, result.Status) {
+	if p.jars.lacksHeaders(e, result.Status) {
 		p.warn(crawl.WarnHeadersNotSent, 1, e.URL)
 	}
 	if n := result.Skips[string(crawl.SkipAction)] + result.Skips[string(crawl.SkipSwitch)]; n > 0 {
@@ -87,7 +87,7 @@ func (p *Partition) warnOfResponse(e crawl.Entry, result *wire.Result, redirects
 	}
 }
 
-func (p *Partition) warnOfStatus(e crawl.Entry, status int, redirects bool) {
+func (p *tally) warnOfStatus(e crawl.Entry, status int, redirects bool) {
 	switch {
 	case status/100 == 2:
 		p.counts.NoSeedSaved = p.counts.NoSeedSaved && !e.IsSeed()
@@ -99,7 +99,7 @@ func (p *Partition) warnOfStatus(e crawl.Entry, status int, redirects bool) {
 }
 
 // warnOfUnfollowed notes a page at which the crawl stops, although its user wanted links followed.
-func (p *Partition) warnOfUnfollowed(e crawl.Entry, result *wire.Result) {
+func (p *tally) warnOfUnfollowed(e crawl.Entry, result *wire.Result) {
 	isSeed := p.spec.Retry.WasSeed(e)
 	if !p.spec.Scope.FollowsLinksOf(e) {
 		return
@@ -107,13 +107,13 @@ func (p *Partition) warnOfUnfollowed(e crawl.Entry, result *wire.Result) {
 	switch withheld := result.Skips[string(crawl.SkipNofollow)] > 0; {
 	case withheld && isSeed:
 		p.warn(crawl.WarnSeedNofollow, 1, e.URL)
-	case withheld && (!e.IsEmbed() || !p.isThirdParty(weburl.Host(e.URL))):
+	case withheld && (!e.IsEmbed() || !p.budget.isThirdParty(weburl.Host(e.URL))):
 		p.warn(crawl.WarnNofollow, 1, e.URL)
 	}
 }
 
 // warnOfSchemes notes so many links of a page by ftp and the like, unless the user wants no links followed from that page.
-func (p *Partition) warnOfSchemes(page crawl.Entry, links int64) {
+func (p *tally) warnOfSchemes(page crawl.Entry, links int64) {
 	if links > 0 && p.spec.Scope.FollowsLinksOf(page) {
 		p.warn(crawl.WarnScheme, links, page.URL)
 	}
@@ -126,7 +126,7 @@ func isRefusal(status int) bool {
 }
 
 // warnOfFailure notes a URL that was given up without a response.
-func (p *Partition) warnOfFailure(e crawl.Entry, why crawl.Skip, detail string) {
+func (p *tally) warnOfFailure(e crawl.Entry, why crawl.Skip, detail string) {
 	if strings.Contains(detail, crawl.InvalidCertificate) {
 		p.warn(crawl.WarnCertificate, 1, e.URL)
 	} else if strings.Contains(detail, crawl.TunnelRefused) {
@@ -153,7 +153,7 @@ func (p *Partition) warnOfFailure(e crawl.Entry, why crawl.Skip, detail string) 
 	}
 }
 
-func (p *Partition) warnBlocked(e crawl.Entry) {
+func (p *tally) warnBlocked(e crawl.Entry) {
 	if p.spec.Retry.WasSeed(e) {
 		p.warn(crawl.WarnSeedBlocked, 1, e.URL)
 	} else {
@@ -161,7 +161,7 @@ func (p *Partition) warnBlocked(e crawl.Entry) {
 	}
 }
 
-func (p *Partition) warnFailed(e crawl.Entry) {
+func (p *tally) warnFailed(e crawl.Entry) {
 	if p.spec.Retry.WasSeed(e) {
 		p.warn(crawl.WarnSeedFailed, 1, e.URL)
 	} else {

@@ -121,7 +121,7 @@ func (w waiter) isWorthLeaving() bool {
 }
 
 // reviewWindow postpones hosts if others need their places, and says which are to come back. It returns when to look again, or zero.
-func (p *Partition) reviewWindow(now time.Time) time.Time {
+func (p *hosts) reviewWindow(now time.Time) time.Time {
 	q, w, stats := &p.queue, &p.queue.window, p.frontier.Stats()
 	w.postponed, w.full = stats.Postponed, stats.WindowFull
 	handsFull := q.tasks > maxTasks/2
@@ -135,8 +135,8 @@ func (p *Partition) reviewWindow(now time.Time) time.Time {
 	if w.turns == nil || now.Sub(w.countedSince) >= time.Second {
 		w.turns, w.earlierTurns, w.countedSince = map[frontier.Line]int{}, w.turns, now
 	}
-	w.recallAll[classOverdue] = p.onlyOverdueAreLeft() && (w.recallAll[classOverdue] || p.frontier.AllReported())
-	w.recallAll[classThirdParty] = p.embedWaitIsOver()
+	w.recallAll[classOverdue] = p.triage.onlyOverdueAreLeft() && (w.recallAll[classOverdue] || p.frontier.AllReported())
+	w.recallAll[classThirdParty] = p.budget.embedWaitIsOver()
 
 	waiters, lines, probes := p.findWaiters(now)
 	pause := time.Duration(len(q.hosts)) * windowReviewPerHost
@@ -165,13 +165,13 @@ func (p *Partition) reviewWindow(now time.Time) time.Time {
 }
 
 // isShortOfSlots reports whether hosts that are well may be waiting for nothing else.
-func (p *Partition) isShortOfSlots(now time.Time) bool {
+func (p *hosts) isShortOfSlots(now time.Time) bool {
 	at := p.table.NextAt(now)
 	return p.queue.busyHosts > 0 && !at.IsZero() && !at.After(now)
 }
 
 // findWaiters also returns the hosts that stand in each line, and how many hosts in trouble are being probed or are about to be.
-func (p *Partition) findWaiters(now time.Time) (waiters []waiter, lines map[frontier.Line][]waiter, probes int) {
+func (p *hosts) findWaiters(now time.Time) (waiters []waiter, lines map[frontier.Line][]waiter, probes int) {
 	lines = map[frontier.Line][]waiter{}
 	for _, h := range p.queue.hosts {
 		var own *task
@@ -215,7 +215,7 @@ func (p *Partition) findWaiters(now time.Time) (waiters []waiter, lines map[fron
 }
 
 // waitAt says for how long a host must wait, as far as that is known. If it need not, it reports whether it stands in a line.
-func (p *Partition) waitAt(now time.Time, h *host) (w waiter, inLine bool) {
+func (p *hosts) waitAt(now time.Time, h *host) (w waiter, inLine bool) {
 	w.host, w.Line = h, h.line
 	if h.lent > 0 || h.trouble.Probing() {
 		return w, false
@@ -260,7 +260,7 @@ func (w *window) freePlaces(lines map[frontier.Line][]waiter, spare int) map[fro
 }
 
 // makeRoom postpones waiters if there are more than keep, or more in trouble than may be probed. It then leaves half as many.
-func (p *Partition) makeRoom(now time.Time, waiters []waiter, keep, keepTroubled int) {
+func (p *hosts) makeRoom(now time.Time, waiters []waiter, keep, keepTroubled int) {
 	waiters = slices.DeleteFunc(waiters, func(w waiter) bool { return p.queue.window.recallAll[w.class()] })
 	slices.SortFunc(waiters, func(a, b waiter) int {
 		return cmp.Or(cmp.Compare(b.expected, a.expected), b.arrived.Compare(a.arrived))
@@ -288,7 +288,7 @@ func (p *Partition) makeRoom(now time.Time, waiters []waiter, keep, keepTroubled
 }
 
 // waitingTerms stands for the settings that decide how long hosts wait, and whether their URLs are wanted at all.
-func (p *Partition) waitingTerms() uint32 {
+func (p *hosts) waitingTerms() uint32 {
 	if w := &p.queue.window; w.terms == 0 {
 		terms, _ := json.Marshal([]any{p.spec.Limits, p.spec.Politeness, p.spec.Scope, p.limits.reached}) // They came as JSON.
 		w.terms = uint32(digest(string(terms))) | 1

@@ -43,7 +43,7 @@ func (s *sleeper) runUntil(limit time.Duration) (most int) {
 	for s.ending == nil && s.elapsed() < limit {
 		s.tick()
 		time.Sleep(step) // for the frontier's background work
-		most = max(most, s.p.queue.inPhase[working]+s.p.queue.inPhase[resting]+s.p.queue.inPhase[overdue])
+		most = max(most, s.p.hosts.queue.inPhase[working]+s.p.hosts.queue.inPhase[resting]+s.p.hosts.queue.inPhase[overdue])
 	}
 	return most
 }
