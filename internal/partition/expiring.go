@@ -15,36 +15,60 @@ const (
 	expiresSoon = 2 * time.Hour
 	// A site whose pages are held back is looked at again so often.
 	expiryPoll = 200 * time.Millisecond
+	// A page that awaits its render for longer than renderPatience holds no page back. That render may itself be waiting for one.
+	renderPatience = 30 * time.Second
+	// A site's pages wait for renders for so long after one has found a URL that is this near to its end.
+	rendersLead = 10 * time.Minute
 	// These bound signingSites. A site that finds no room is not held back.
-	maxSigningSites, maxSignedHosts, signingSiteBytes = 256, 4, 1024
+	maxSigningSites, maxSignedHosts, signingSiteBytes = 256, 4, 1024 + crawl.MaxURLBytes
 )
 
 // signingSites are the hosts whose pages have lately named URLs that expire soon, by their names.
 //
 // Each such page starts a clock. If pages came faster than their files can be fetched, the files would queue until their time ran out.
 // So such a site gets one page in each visit, and none while its files wait at another host. At its own host they go first anyway.
+// If only a browser finds the URLs, the site also gets no page while its last page awaits its render.
 // Only the holder's memory has this, and a new holder learns it again from the site's next page.
 type signingSites map[string]*signingSite
 
 type signingSite struct {
 	until time.Time // when the last of its URLs expires
 	hosts []string  // others, at which those URLs lie
+
+	rendersUntil time.Time // how long its pages wait for renders
+	lastPage     string
+	lastAt       time.Time
 }
 
-// note takes the links of a page.
+// note takes the links of a page that has been answered.
 func (s *signingSites) note(now time.Time, page crawl.Entry, links crawl.Links) {
+	s.noteLinks(now, page, links, false)
+	if len(*s) == 0 || page.IsEmbed() || page.Expires() {
+		return
+	}
+	if site := (*s)[weburl.Host(page.URL)]; site != nil && now.Before(site.rendersUntil) {
+		site.lastPage, site.lastAt = page.URL, now
+	}
+}
+
+// noteLinks also takes those that a page's render has found.
+func (s *signingSites) noteLinks(now time.Time, page crawl.Entry, links crawl.Links, byScript bool) {
 	if !links.MayExpire() {
 		return
 	}
 	name := weburl.Host(page.URL)
 	for link := range links.Each() {
 		end, expires := link.Expiry()
-		if !expires || !end.After(now) || end.Sub(now) > expiresSoon {
+		isLate := byScript && end.Sub(now).Abs() < rendersLead
+		if !expires || !isLate && (!end.After(now) || end.Sub(now) > expiresSoon) {
 			continue
 		}
 		site := s.add(now, name)
 		if site == nil {
 			return
+		}
+		if isLate {
+			site.rendersUntil, end = now.Add(rendersLead), now.Add(rendersLead)
 		}
 		if end.After(site.until) {
 			site.until = end
@@ -83,7 +107,7 @@ func (p *results) checkExpiring(now time.Time, t *task, chosen int) verdict {
 		}
 		return len(h.pages) > 0 && h.pages[0].goesFirst() || p.frontier.Embeds(name) > 0
 	}
-	if slices.ContainsFunc(site.hosts, hasFilesWaiting) {
+	if slices.ContainsFunc(site.hosts, hasFilesWaiting) || now.Sub(site.lastAt) < renderPatience && p.renders.Awaits(site.lastPage) {
 		t.host.trouble.Pause(now.Add(expiryPoll))
 		return postponed
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/expiry"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -116,9 +115,7 @@ func TestLinksThatExpireAreFetchedInTimeIfOnlyABrowserFindsThem(t *testing.T) {
 	if b.runToEnd(); len(b.archived()) != 1+records*(1+files) {
 		t.Fatalf("%d URLs are saved", len(b.archived()))
 	}
-	var breach error
 	if *late > 0 {
-		breach = fmt.Errorf("%d of %d files were asked for too late", *late, records*files)
+		t.Errorf("%d of %d files were asked for too late", *late, records*files)
 	}
-	knownbug.Shows(t, "2032", breach)
 }

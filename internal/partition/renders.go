@@ -29,6 +29,9 @@ func (p *Partition) Rendered(now time.Time, job *wire.RenderJob, reply *wire.Ren
 			p.counts.Skips[string(crawl.SkipInCollection)] += n
 		}
 		p.jars.keepConsent(now, reply.GetConsent())
+		if page := reply.GetPage(); page != nil {
+			p.results.signing.noteLinks(now, rendering.Document(page), reply.Links, true)
+		}
 		p.intake.renders.Rendered(now, job, reply)
 		p.cfg.Wake()
 	}
