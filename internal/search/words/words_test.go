@@ -97,12 +97,21 @@ func randomQuery(r *rand.Rand) string {
 	return text
 }
 
-// scan needs documents whose words are folded already.
-func scan(docs []doc, q *query.Query) (found []int) {
-	for i, d := range docs {
-		all := " " + d.title + " | " + d.text + " "
+// spaced prepares documents for scan. Their words must be folded already.
+func spaced(docs []doc) (texts []string) {
+	for _, d := range docs {
+		texts = append(texts, " "+d.title+" | "+d.text+" ")
+	}
+	return texts
+}
+
+func scan(texts []string, q *query.Query) (found []int) {
+	for i, text := range texts {
 		has := func(t query.Term) bool {
-			return strings.Contains(all, " "+strings.Join(t.Words, " ")+map[bool]string{false: " "}[t.IsPrefix])
+			if t.IsPrefix {
+				return strings.Contains(text, " "+t.Words[0])
+			}
+			return strings.Contains(text, " "+strings.Join(t.Words, " ")+" ")
 		}
 		if !slices.ContainsFunc(q.None, has) && !slices.ContainsFunc(q.All, func(g []query.Term) bool { return !slices.ContainsFunc(g, has) }) {
 			found = append(found, i)
@@ -117,7 +126,7 @@ func TestHitsEqualThoseOfAPlainScan(t *testing.T) {
 	table := build(t, docs...)
 	for range 80 {
 		text := randomQuery(r)
-		want := scan(docs, parse(t, text))
+		want := scan(spaced(docs), parse(t, text))
 		for _, cache := range []string{"cold", "warm"} {
 			if got := numbers(search(t, table, text, everything)); !slices.Equal(got, want) {
 				t.Fatalf("%s, %s: %d hits, want %d", text, cache, len(got), len(want))
@@ -214,7 +223,7 @@ func TestAnyScriptCanBeSearched(t *testing.T) {
 func TestABudgetOrAFailedReadEndsASearchAndSpoilsNoOther(t *testing.T) {
 	docs := randomDocs(rand.New(rand.NewPCG(3, 0)), 2000)
 	const text = `"w0 w1 w0" OR "w1 w2" w1*`
-	table, want, errOver := build(t, docs...), scan(docs, parse(t, text)), errors.New("over")
+	table, want, errOver := build(t, docs...), scan(spaced(docs), parse(t, text)), errors.New("over")
 	for allowed := int64(0); ; allowed++ {
 		var calls atomic.Int64
 		table.Cache = lru.New(1 << 20)
