@@ -14,6 +14,7 @@ import (
 	"github.com/harborlight/fairshare/internal/sys/filelock"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/web/fetch"
+	"github.com/harborlight/fairshare/internal/web/pdftext"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
@@ -65,11 +66,13 @@ func Run(ctx context.Context, cfg Config) error {
 	defer poller.Close()
 	network := rpc.NewPool(security)
 	defer network.Close()
+	pdfs := pdftext.NewReader()
+	defer pdfs.Close()
 
 	server := security.NewServer()
 	w, err := New(cfg, Parts{
 		Store: objects, MayBeCopy: true, Network: network, Server: server, Fetcher: fetcher, Poller: poller, Nap: napper(poller), Cores: readCores,
-		Succession: successionAt(lock), ReservedBytes: cfg.reservedBytes(),
+		Succession: successionAt(lock), ReservedBytes: cfg.reservedBytes(), PDFs: pdfs,
 	})
 	if err != nil {
 		return err

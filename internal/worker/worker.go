@@ -42,6 +42,7 @@ import (
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/web/fetch"
+	"github.com/harborlight/fairshare/internal/web/pdftext"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 	"github.com/harborlight/fairshare/internal/worker/hold"
@@ -89,8 +90,9 @@ type Parts struct {
 	Server    grpc.ServiceRegistrar // at Config.Advertise
 	Fetcher   *fetch.Client
 	Poller    *wait.Poller
-	Nap       Nap          // nil if the worker is never short of CPU, as in most simulations
-	Cores     func() Cores // nil if they are unknown
+	Nap       Nap             // nil if the worker is never short of CPU, as in most simulations
+	Cores     func() Cores    // nil if they are unknown
+	PDFs      *pdftext.Reader // nil in simulations, whose PDFs have no text
 
 	Succession    Succession
 	ReservedBytes int64 // of Config.MemoryBytes, for the process itself and its fetches
@@ -114,6 +116,7 @@ type Worker struct {
 
 	resources *pipeline.Resources
 	imports   *importer.Importer
+	pdfs      *pdftext.Reader
 	frontiers *frontier.Pool
 	index     *archive.Index
 	maxCrawls int
@@ -157,6 +160,7 @@ func New(cfg Config, parts Parts) (*Worker, error) {
 		succession:      parts.Succession,
 		nap:             parts.Nap,
 		cores:           parts.Cores,
+		pdfs:            parts.PDFs,
 		network:         parts.Network,
 		coordinators:    coordinators,
 		health:          health.New(parts.Store, spoolDir(cfg.Dir), parts.Fetcher, cfg.Log, frontierDir),
@@ -260,7 +264,7 @@ func (w *Worker) runSession(ctx context.Context, drain <-chan struct{}) {
 		indexing.Go(func() {
 			indexer.Run(serving, indexer.Config{
 				Ask: s.AskForSearchJob, CPULoad: reports.lastCPULoad, Store: w.backgroundStore, Archives: w.coordinators.Archive,
-				CPU: w.resources.CPU, Brake: w.resources.Brake, Memory: w.resources.Memory,
+				CPU: w.resources.CPU, Brake: w.resources.Brake, Memory: w.resources.Memory, PDFs: w.pdfs,
 			})
 		})
 	}

@@ -25,6 +25,8 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/archive/warc"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/web/pagetext"
+	"github.com/harborlight/fairshare/internal/web/pdftext"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -45,7 +47,7 @@ const (
 // RecordLimit is how much of a record is read for the text of some kind of page.
 func RecordLimit(kind Kind) int64 {
 	if kind == PDF { // Its table of contents lies at its end.
-		return 32 << 20
+		return pdftext.MaxBytes
 	}
 	return 4 << 20
 }
@@ -146,6 +148,7 @@ func (k *making) heldBytes() int64 {
 }
 
 // begin sets the work on one page going. A careful job does it at once.
+// So does any job for a PDF, which may take longer than a whole portion should.
 func (k *making) begin(ctx context.Context, pages *errgroup.Group, own *neighbours, e index.Entry, kind Kind) (err error) {
 	if kind == Gone || slices.Contains(k.job.Skip, e.Offset) {
 		k.add(e, kind, "", "")
@@ -168,11 +171,13 @@ func (k *making) begin(ctx context.Context, pages *errgroup.Group, own *neighbou
 		defer k.inHand.Release(weight)
 		return k.readPage(ctx, e, kind, record)
 	}
-	if !k.job.Careful {
+	if k.job.Careful {
+		if err := k.Announce(e.Offset); err != nil {
+			return err
+		}
+	} else if kind != PDF {
 		pages.Go(work)
 		return nil
-	} else if err := k.Announce(e.Offset); err != nil {
-		return err
 	}
 	return work()
 }
@@ -204,6 +209,9 @@ func (k *making) readPage(ctx context.Context, e index.Entry, kind Kind, record 
 	if err != nil {
 		return err
 	}
+	if kind == PDF {
+		return k.readPDF(ctx, e, record, original, source)
+	}
 	k.Compute(func(pause func()) {
 		if source != "" {
 			e.Title = extract(record, nil, func(response io.Reader) string { return k.Title(e.URL, response) })
@@ -211,6 +219,18 @@ func (k *making) readPage(ctx context.Context, e index.Entry, kind Kind, record 
 		k.add(e, kind, extract(record, original, func(response io.Reader) string { return k.Text(pausing{response, pause}) }), source)
 	})
 	return nil
+}
+
+func (k *making) readPDF(ctx context.Context, e index.Entry, record, original []byte, source string) (err error) {
+	var page pagetext.Page
+	text := extract(record, original, func(response io.Reader) string {
+		page, err = k.PDF(ctx, response)
+		return page.Text
+	})
+	if e.Title = cmp.Or(page.Title, e.Title); err == nil {
+		k.Compute(func(func()) { k.add(e, PDF, text, source) })
+	}
+	return err
 }
 
 // extract finds nothing in a page that makes the search for it panic, so that the page costs only its own words.

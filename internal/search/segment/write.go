@@ -10,6 +10,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/web/pagetext"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -29,6 +30,8 @@ type Maker struct {
 	Text func(response io.Reader) string
 	// Title does the same for an imported revisit, whose entry has none.
 	Title func(url string, response io.Reader) string
+	// PDF finds both for a PDF. It waits for another process, so it is called outside Compute. Its error is not the PDF's fault.
+	PDF func(ctx context.Context, response io.Reader) (pagetext.Page, error)
 	// Announce is for a careful job. It is called with each page's offset before the page is read, and with -1 after the last.
 	Announce func(offset int64) error
 }

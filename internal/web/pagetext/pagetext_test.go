@@ -4,9 +4,13 @@ import (
 	"bytes"
 	"compress/gzip"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"unicode/utf8"
+
+	"github.com/andybalholm/cascadia"
+	"golang.org/x/net/html"
 
 	"github.com/harborlight/fairshare/internal/web/links"
 )
@@ -73,9 +77,51 @@ func TestAPartHasOnlyTheTextOfItsElements(t *testing.T) {
 			t.Errorf("%s gives %q and %v, want %q", selector, got, err, want)
 		}
 	}
-	for _, bad := range []string{"", "main >", strings.Repeat("a ", maxSelectorBytes)} {
+	for _, bad := range []string{"", "main >", "a ~ b", "a:has(b)", ":not(a b)", strings.Repeat("a ", maxSelectorBytes)} {
 		if _, err := ParsePart(bad); err == nil {
 			t.Errorf("%.20q passes for a selector", bad)
 		}
+	}
+}
+
+func TestAPartMatchesWhatCascadiaDoes(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 0))
+	pick := func(from ...string) string { return from[r.IntN(len(from))] }
+	element := func() string {
+		return pick("div", "section", "*", ".a", "div.a", `[id="b c"]`, ":not(.a)", "div:nth-child(2)", ":first-child")
+	}
+	for range 2000 {
+		page, selector := "", element()
+		for i := range 30 {
+			page += pick("<div>", "<div class=a>", "<section id='b c'>", "</div>", "</section>") + fmt.Sprint(i, " ")
+		}
+		for range r.IntN(4) {
+			selector += pick(" ", " ", ">", " + ", ", ") + element()
+		}
+		root, _ := html.Parse(strings.NewReader(page))
+		var markup bytes.Buffer
+		matcher := cascadia.MustCompile(selector)
+		var visit func(*html.Node)
+		visit = func(n *html.Node) {
+			if n.Type == html.ElementNode && matcher.Match(n) {
+				html.Render(&markup, n)
+				return
+			}
+			for inner := range n.ChildNodes() {
+				visit(inner)
+			}
+		}
+		visit(root)
+		part, err := ParsePart(selector)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, want := links.Text(markup.Bytes(), "text/html"); part.textIn([]byte(page), "all") != want {
+			t.Fatalf("%s finds %q in %s, want %q", selector, part.textIn([]byte(page), "all"), page, want)
+		}
+	}
+	part, _ := ParsePart("x" + strings.Repeat(" div", 50))
+	if got := part.textIn([]byte(strings.Repeat("<div>a", 400)), "all"); got != "" {
+		t.Errorf("a selector that cascadia would never finish finds %q", got)
 	}
 }

@@ -3,6 +3,10 @@ package pagetext
 import (
 	"bytes"
 	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
 
 	"github.com/andybalholm/cascadia"
 	"golang.org/x/net/html"
@@ -10,11 +14,28 @@ import (
 	"github.com/harborlight/fairshare/internal/web/links"
 )
 
-// maxSelectorBytes bounds a Part.
-const maxSelectorBytes = 500
+const (
+	maxSelectorBytes = 500
+	// matchingTime is for one page. Only a hostile page needs it, such as a million siblings for :nth-child.
+	matchingTime = 2 * time.Second
+
+	// descendant and child are how cascadia writes those combinators.
+	descendant, child = "   ", " > "
+)
+
+// unbounded finds what can search much of the page for each element, or has a selector of several elements within parentheses.
+var unbounded = regexp.MustCompile(` ~ |:(has|contains|matches)|\([^)]*(   | > )`)
 
 // A Part is the elements of a page that a CSS selector matches. Finding them builds the page's tree, which is slower than reading all of the page.
-type Part struct{ selector cascadia.SelectorGroup }
+//
+// Cascadia takes exponential time for a selector such as "x div div div". So a selector is cut at its spaces into *steps*, and one walk
+// down the tree takes each step at the first element that allows it.
+type Part struct{ selectors [][]step }
+
+type step struct {
+	cascadia.Sel
+	parents int // that it names
+}
 
 // ParsePart returns an error that is meant for the user.
 func ParsePart(selector string) (*Part, error) {
@@ -22,31 +43,60 @@ func ParsePart(selector string) (*Part, error) {
 		return nil, fmt.Errorf("the CSS selector has %d bytes, and may have %d", len(selector), maxSelectorBytes)
 	}
 	group, err := cascadia.ParseGroup(selector)
+	p := &Part{make([][]step, len(group))}
+	for i, one := range group {
+		if unbounded.MatchString(one.String()) {
+			return nil, fmt.Errorf("%q could take too long. Do without ~, :has, :contains and :matches, and name only one element within :not", selector)
+		}
+		for text := range strings.SplitSeq(one.String(), descendant) {
+			sel, stepErr := cascadia.Parse(text)
+			if stepErr != nil {
+				err = stepErr
+			}
+			p.selectors[i] = append(p.selectors[i], step{sel, strings.Count(text, child)})
+		}
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%q is not a CSS selector such as main or #news: %w", selector, err)
 	}
-	return &Part{group}, nil
+	return p, nil
 }
 
-// textIn begins a line for each element. It returns the whole text of a page that is nested too deeply to have a tree.
+// progress says how many steps of a selector the ancestors of an element have taken, and how deep the last of those ancestors lies.
+type progress struct{ steps, depth int }
+
+// textIn begins a line for each element. It returns the whole text of a page that is nested too deeply to have a tree, or takes too long.
 func (p *Part) textIn(page []byte, whole string) string {
 	root, err := html.ParseWithOptions(bytes.NewReader(page), html.ParseOptionEnableScripting(false))
 	if err != nil {
 		return whole
 	}
 	var markup bytes.Buffer
-	var visit func(*html.Node)
-	visit = func(n *html.Node) {
-		if n.Type == html.ElementNode && p.selector.Match(n) {
-			_ = html.Render(&markup, n) // It fails only for trees that no parser makes.
-			markup.WriteString("<br>")
-			return
-		}
-		for child := range n.ChildNodes() {
-			visit(child)
-		}
+	if !p.collect(&markup, root, 0, make([]progress, len(p.selectors)), time.Now().Add(matchingTime)) {
+		return whole
 	}
-	visit(root)
 	_, text := links.Text(markup.Bytes(), "text/html; charset=utf-8")
 	return text
+}
+
+// collect reports false if it has run out of time.
+func (p *Part) collect(markup *bytes.Buffer, n *html.Node, depth int, above []progress, until time.Time) bool {
+	for i, steps := range p.selectors {
+		if next := steps[above[i].steps]; n.Type != html.ElementNode || depth-next.parents <= above[i].depth || !next.Match(n) {
+			continue
+		}
+		if above[i].steps == len(steps)-1 {
+			_ = html.Render(markup, n) // It fails only for trees that no parser makes.
+			markup.WriteString("<br>")
+			return time.Now().Before(until)
+		}
+		above = slices.Clone(above)
+		above[i] = progress{above[i].steps + 1, depth}
+	}
+	for inner := range n.ChildNodes() {
+		if !p.collect(markup, inner, depth+1, above, until) {
+			return false
+		}
+	}
+	return time.Now().Before(until)
 }

@@ -7,6 +7,7 @@ package indexer
 import (
 	"context"
 	"errors"
+	"io"
 	"sync"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/web/pagetext"
+	"github.com/harborlight/fairshare/internal/web/pdftext"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/timing"
 	"github.com/harborlight/fairshare/internal/worker/bulkhead"
@@ -45,6 +47,7 @@ type Config struct {
 	CPU      *bulkhead.Scheduler
 	Brake    *bulkhead.Brake
 	Memory   *memory.Tree
+	PDFs     *pdftext.Reader // or nil
 }
 
 // Run does jobs until ctx ends.
@@ -104,6 +107,9 @@ func (r runner) do(ctx context.Context, job *wire.SearchJob) (_ *wire.Segment, e
 	return segment.Maker{
 		Store: r.Store, Index: archive.NewIndex(r.Store, cacheBytes), Archives: r.quietArchive,
 		Text: pagetext.Of, Title: pagetext.Title, Hold: holder(account),
+		PDF: func(ctx context.Context, response io.Reader) (pagetext.Page, error) {
+			return pagetext.Saved(ctx, response, pagetext.Options{PDFs: r.PDFs, Tenant: tenant})
+		},
 		Compute: func(work func(pause func())) {
 			queue.Meter.Wait(ctx)
 			seat := r.CPU.Seat(queue)
