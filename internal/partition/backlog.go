@@ -117,7 +117,7 @@ func (p *carryover) restoreBacklog(log []*wire.LogEntry) {
 	p.backlog.notes.restore(p.log.position, log)
 	for _, page := range latest.GetPages() {
 		if others := p.holdBacklog(entryOfHeld(page), page.Links); len(others) > 0 {
-			p.frontier.Add(entryOfHeld(page), others)
+			p.intake.Admit(entryOfHeld(page), others)
 		}
 	}
 	p.backlog.changed = false

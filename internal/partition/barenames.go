@@ -72,7 +72,7 @@ func (p *hosts) returnFromTwin(e crawl.Entry, result *wire.Result) {
 	}
 	for link := range crawl.Links(result.Links).Each() {
 		if link.Hop == crawl.HopRedirect && string(link.URL) == otherScheme(e) {
-			p.frontier.FetchAgain(e.Follow(link), alone)
+			p.intake.admitToRefetch(e.Follow(link), alone)
 		}
 	}
 }
@@ -82,7 +82,7 @@ func (p *hosts) addTwin(e crawl.Entry) {
 	if twin := otherScheme(e); strings.HasPrefix(twin, "http:") {
 		var links crawl.LinksBuilder
 		links.AddLink(crawl.Link{URL: []byte(twin), Hop: crawl.HopRedirect, Details: e.Details})
-		p.frontier.Add(e, links.Links())
+		p.intake.Admit(e, links.Links())
 	}
 }
 

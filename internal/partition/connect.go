@@ -24,7 +24,7 @@ func (p *Partition) connect() {
 		history: p.triage.history, limits: &p.budget.limits, local: p.lender.local,
 		redirects: &p.chains.redirects, reserved: &p.lender.reserved, robots: p.permits.robots,
 		budget: &p.budget, commitLog: &p.commitLog, permits: &p.permits, tally: &p.tally,
-		triage: &p.triage,
+		triage: &p.triage, intake: &p.intake,
 	}
 	p.budget.budgetNeeds = budgetNeeds{
 		common: &p.common, backlog: &p.carryover.backlog, changes: &p.commitLog.changes,

@@ -179,7 +179,7 @@ func (p *results) saveAlias(now time.Time, t *task, original string) {
 	p.tally.addOwnRecord(record.Bytes(), entry.Append(nil))
 	var target crawl.LinksBuilder // The alias may be a shorter way to it.
 	target.Add([]byte(original), crawl.HopRedirect)
-	p.frontier.Add(t.item.Entry, target.Links())
+	p.intake.Admit(t.item.Entry, target.Links())
 	p.budget.chargeLimits(t, &wire.Result{RecordBytes: int64(record.Len())}, 0)
 	p.chains.settle(t)
 	p.counts.Saved++

@@ -106,8 +106,8 @@ func (p *Partition) openFrontier(ctx context.Context, entries []*wire.LogEntry) 
 		seeds = append(seeds, spelt)
 	}
 	p.frontier = frontier.New(cfg)
-	p.frontier.Seed(crawl.SeedEntries(seeds, 0))
-	p.frontier.Pass(retried.Surveys(&p.spec.Retry))
+	p.intake.admitSeeds(crawl.SeedEntries(seeds, 0))
+	p.intake.admitToRead(retried.Surveys(&p.spec.Retry))
 	return nil
 }
 

@@ -46,6 +46,7 @@ type carryoverNeeds struct {
 		hostChanged(now time.Time, h *host)
 	}
 	intake interface {
+		Admit(from crawl.Entry, links crawl.Links) int64
 		addLinks(from crawl.Entry, links crawl.Links) int64
 	}
 	results interface {

@@ -62,4 +62,8 @@ type hostsNeeds struct {
 		reviewOverdue(now time.Time) time.Time
 		troubleTerms() trouble.Terms
 	}
+	intake interface {
+		Admit(from crawl.Entry, links crawl.Links) int64
+		admitToRefetch(e crawl.Entry, why string)
+	}
 }

@@ -52,6 +52,7 @@ type resultsNeeds struct {
 		returnFromTwin(e crawl.Entry, result *wire.Result)
 	}
 	intake interface {
+		Admit(from crawl.Entry, links crawl.Links) int64
 		addLinks(from crawl.Entry, links crawl.Links) int64
 		follow(e crawl.Entry, result *wire.Result) int64
 		noteLeftOut(links leftout.Tally, example string)

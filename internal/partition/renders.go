@@ -122,7 +122,7 @@ func (p *renderedCrawl) AddFinds(page *wire.RenderPage, reply *wire.RenderReply)
 		link.Add([]byte(again.Url), crawl.HopLink)
 		parent := from
 		parent.Depth = again.Depth - 1 // The link adds one, also if this has wrapped around.
-		p.frontier.Add(parent, link.Links())
+		p.intake.Admit(parent, link.Links())
 	}
 	if limit := p.spec.Limits.EmbedWaitS; limit != nil && found > 0 {
 		p.embedWait.waited = min(p.embedWait.waited, max(0, time.Duration(*limit)*time.Second-findsWait))

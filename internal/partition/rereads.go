@@ -69,7 +69,7 @@ func (r *Rereading) FetchAgain(page int, seed int64) bool {
 	}
 	r.locked(func(p *intake) {
 		if p.rereads.Found(page) != 0 {
-			p.frontier.FetchAgain(r.Pages[page], strconv.FormatInt(seed, 10))
+			p.admitToRefetch(r.Pages[page], strconv.FormatInt(seed, 10))
 		}
 	})
 	return true
@@ -109,7 +109,7 @@ func (p *intake) shallowerWays() map[uint64]uint32 {
 func (r *Rereading) Surveyed(page int, next []crawl.Entry) {
 	r.locked(func(p *intake) {
 		if p.rereads.Found(page) != 0 {
-			p.frontier.Pass(next)
+			p.admitToRead(next)
 		}
 	})
 }
@@ -158,7 +158,7 @@ func (r *Rereading) End(now time.Time, err error) {
 // applyReading is the part of saving a page that depends on its rank or on the scope. The page is in all counts already.
 func (p *intake) applyReading(e crawl.Entry, why frontier.Reason, result *wire.Result) {
 	if p.terms.IsRobotsFile(e.URL) {
-		p.frontier.AddAgain(e, p.vetLinks(e, result.Links))
+		p.admitAgain(e, p.vetLinks(e, result.Links))
 		return
 	}
 	if wentWrong(result) {
@@ -167,7 +167,7 @@ func (p *intake) applyReading(e crawl.Entry, why frontier.Reason, result *wire.R
 	p.results.takeFromCollection(result)
 	from, links := p.results.judgeAgain(e.InCharset(result.Charset), result)
 	links, _, _ = p.tiles.fit(links, p.maxTiles()) // The first reading has counted them.
-	p.frontier.AddAgain(from, p.vetLinks(e, links))
+	p.admitAgain(from, p.vetLinks(e, links))
 	p.noteUnfollowed(e, result)
 	if e.IsPassed() {
 		p.renders.OfferAgain(e, result, nil, true)

@@ -12,5 +12,5 @@ func (p *intake) trySitemap(seed crawl.Entry) {
 	}
 	var link crawl.LinksBuilder
 	link.Add([]byte(crawl.GuessedSitemap(seed.URL)), crawl.HopLink)
-	p.frontier.Add(seed, link.Links())
+	p.Admit(seed, link.Links())
 }
