@@ -17,6 +17,7 @@ type assignment struct {
 	version        int64 // of the assignment
 	run            bool
 	spec           crawl.Spec
+	allowance      Allowance
 	specBytes      int
 	owner          *wire.Owner
 	seedRoutes     crawl.SeedRoutes
@@ -77,7 +78,7 @@ func (p *Partition) applyAssignment(a *wire.Assignment) error {
 	p.cfg.Memory.SetWeight(spec.Weight, int(a.Owner.GetTotalWeight()))
 	p.version, p.run, p.spec, p.lists, p.terms = a.Version, a.Run, spec, a.Lists, terms
 	p.owner, p.permits.exclusions.steps = a.Owner, stepsPerVisit
-	p.seedRoutes = spec.SeedRoutes()
+	p.seedRoutes, p.allowance = spec.SeedRoutes(), allowanceOf(&spec)
 	return nil
 }
 

@@ -206,7 +206,7 @@ func (p *carryover) reviewWatchBacklog(now time.Time) {
 		return
 	}
 	a.waitsSince = now
-	seconds := p.spec.Limits.MaxSeconds
+	seconds := p.allowance.MaxSeconds
 	switch {
 	case a.waited > backlogPatience:
 		p.admitBacklog(now, plenty)
@@ -224,7 +224,7 @@ func (p *carryover) roomForBacklog() int64 {
 	if p.chains.onlyRedirectsAreLeft() {
 		pending = 0
 	}
-	if limit := p.spec.Limits.MaxFrontier; limit != nil {
+	if limit := p.allowance.MaxFrontier; limit != nil {
 		room = min(room, *limit-pending)
 	}
 	return room
@@ -233,8 +233,8 @@ func (p *carryover) roomForBacklog() int64 {
 // admitBacklog admits up to so many at each host that has no other new pages. If there is none to admit, it asks for another round.
 func (p *carryover) admitBacklog(now time.Time, each int64) {
 	a, room, inDomain := &p.backlog, p.roomForBacklog(), map[string]int64{}
-	if limit := p.spec.Limits.MaxPages; limit != nil { // Hosts do not share this room, or a dead one could take it all.
-		each = min(each, *limit-p.counts.Saved)
+	if left, limited := p.allowance.pagesLeft(p.counts.Saved); limited { // Hosts do not share this room, or a dead one could take it all.
+		each = min(each, left)
 	}
 	seen, roomBefore := 0, room
 	for ; seen < len(a.hosts) && room > 0; seen++ {
@@ -243,7 +243,7 @@ func (p *carryover) admitBacklog(now time.Time, each int64) {
 			continue
 		}
 		h, site := p.hosts.host(now, name), name
-		if limitsDomains(p.spec.Limits) {
+		if limitsDomains(p.allowance.Limits) {
 			site = crawl.RegisteredDomain(name)
 		}
 		own, reached := p.budget.roomAt(h)

@@ -17,7 +17,7 @@ const maxSkipped = 4096
 const maxPagesBeforeEmbeds = 8
 
 func (p *lender) visitSize(h *host, turn *gate.Turn) int {
-	if h.trouble.InTrouble() || p.spec.Limits.MaxSlots != nil && turn.Delay > 0 {
+	if h.trouble.InTrouble() || p.allowance.MaxSlots != nil && turn.Delay > 0 {
 		return 1
 	}
 	return min(turn.Requests, p.pagesAllowed())

@@ -44,11 +44,11 @@ func (p *commitLog) measureDemand(now time.Time) *wire.Demand {
 		RestS: p.spec.Politeness.Delay().Seconds(), Pending: p.frontier.Stats().Pending,
 	}
 	why := crawl.ByPoliteness
-	if limit := p.spec.Limits.MaxSlots; limit != nil && slots >= float64(*limit) {
+	if limit := p.allowance.MaxSlots; limit != nil && slots >= float64(*limit) {
 		d.Slots, why = float64(*limit), crawl.ByMaxSlots
 	}
-	if limit := p.spec.Limits.MaxPages; limit != nil && d.Slots > float64(*limit-p.counts.Saved) {
-		d.Slots, why = float64(max(0, *limit-p.counts.Saved)), crawl.ByMaxPages
+	if left, limited := p.allowance.pagesLeft(p.counts.Saved); limited && d.Slots > float64(left) {
+		d.Slots, why = float64(max(0, left)), crawl.ByMaxPages
 	}
 	if p.budget.frontierRoom() == 0 {
 		why = crawl.ByMaxFrontier

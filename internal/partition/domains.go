@@ -68,7 +68,7 @@ func (all *domains) countLent(h *host, lent int) {
 
 // roomIn is roomAt for the limits of a domain.
 func (p *budget) roomIn(d *domain) (room int64, reached crawl.Skip) {
-	limits := &p.spec.Limits
+	limits := &p.allowance.Limits
 	if !limitsDomains(*limits) {
 		return plenty, ""
 	}

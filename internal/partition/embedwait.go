@@ -39,7 +39,7 @@ func (p *budget) isThirdParty(name string) bool {
 // reviewEmbeds gives up the embeds that are left once embed_wait_s is over.
 // It returns when to look again, or zero.
 func (p *budget) reviewEmbeds(now time.Time) time.Time {
-	q, w, limit := p.queue, &p.embedWait, p.spec.Limits.EmbedWaitS
+	q, w, limit := p.queue, &p.embedWait, p.allowance.EmbedWaitS
 	w.pause(now)
 	hasOwn := q.ownHosts > 0 || q.window.own() > 0
 	if hasOwn {
@@ -68,7 +68,7 @@ func (p *budget) reviewEmbeds(now time.Time) time.Time {
 }
 
 func (p *budget) embedWaitIsOver() bool {
-	limit := p.spec.Limits.EmbedWaitS
+	limit := p.allowance.EmbedWaitS
 	return limit != nil && p.embedWait.waited > time.Duration(*limit)*time.Second
 }
 

@@ -20,11 +20,12 @@ const sieveGrace = 5 * time.Second
 
 // ending says how the partition should leave its holder, if it should.
 func (p *departure) ending() (wire.Ending, string) {
-	stats, limits := p.frontier.Stats(), p.spec.Limits
+	stats, limits := p.frontier.Stats(), &p.allowance
+	pagesLeft, limited := limits.pagesLeft(p.counts.Saved)
 	switch {
 	case !p.run, p.handOver.leaving && stats.Unsieved > 0: // the next holder counts those links, and then checks the limits
 		return wire.Ending_RELEASE, ""
-	case limits.MaxPages != nil && p.counts.Saved >= *limits.MaxPages:
+	case limited && pagesLeft <= 0:
 		return wire.Ending_FINISH, crawl.ReasonMaxPages
 	case p.hasNothingToFetch(stats) && len(*p.lateLinks) == 0 && p.renders.Len() == 0 && p.rereads.Idle(stats) && !p.carryover.awaitsBacklog():
 		return wire.Ending_FINISH, p.budget.finishReason()

@@ -20,12 +20,12 @@ type linkedFiles struct {
 
 // needsPlace is true of linked files. If the user has set the limit, it is also true of a file outside the scope to which a
 // page redirects. The default does not stop those, since each costs a link in scope, and crawls have always fetched them.
-func needsPlace(e crawl.Entry, spec *crawl.Spec) bool {
+func needsPlace(e crawl.Entry, a *assignment) bool {
 	if strings.HasSuffix(e.Path, string(crawl.HopFile)) {
 		return true
 	}
 	isTargetOutside := strings.HasSuffix(e.Path, string(crawl.HopEmbed)) && e.Details.Get(crawl.Chain) != "" && len(chainOf(e).Earlier) > 0
-	return isTargetOutside && spec.Limits.MaxLinkedFiles != nil && spec.Scope.TakesLinkedFiles() &&
+	return isTargetOutside && a.allowance.MaxLinkedFiles != nil && a.spec.Scope.TakesLinkedFiles() &&
 		(urlwords.LooksLikeFile([]byte(e.URL)) || urlwords.LooksLikeFile([]byte(e.Via)))
 }
 
@@ -39,11 +39,11 @@ func countSeeds(inSpec int, lists []*wire.SeedListRef) int64 {
 }
 
 // admit reports whether a URL may be asked for. It gives a linked file a place, if it has none and one is left.
-func (f *linkedFiles) admit(e crawl.Entry, spec *crawl.Spec, lists []*wire.SeedListRef) bool {
-	if !needsPlace(e, spec) || f.open[digest(e.URL)] {
+func (f *linkedFiles) admit(e crawl.Entry, a *assignment) bool {
+	if !needsPlace(e, a) || f.open[digest(e.URL)] {
 		return true
 	}
-	if f.settled+int64(len(f.open)) >= spec.Limits.LinkedFiles(countSeeds(len(spec.Seeds), lists)) {
+	if f.settled+int64(len(f.open)) >= a.allowance.LinkedFiles(countSeeds(len(a.spec.Seeds), a.lists)) {
 		return false
 	}
 	if f.open == nil {

@@ -49,15 +49,15 @@ func (p *lender) pagesAllowed() int {
 		return 0
 	}
 	room := p.budget.frontierRoom()
-	if limit := p.spec.Limits.MaxSlots; limit != nil {
+	if limit := p.allowance.MaxSlots; limit != nil {
 		// Counting visits enforces the limit across workers with no further
 		// protocol, provided that a visit does not rest: see visitSize.
 		if len(p.queue.turns) >= *limit {
 			return 0
 		}
 	}
-	if limit := p.spec.Limits.MaxPages; limit != nil {
-		left := p.redirects.pages().leave(*limit-p.counts.Saved) - p.pagesOnLoan()
+	if unsaved, limited := p.allowance.pagesLeft(p.counts.Saved); limited {
+		left := p.redirects.pages().leave(unsaved) - p.pagesOnLoan()
 		// Spread the last pages over the visits, so that none is left to finish alone.
 		// The first visits are short too, since it is not yet known how much room their pages' embeds need.
 		room = min(left, max(1, left/int64(2*len(p.queue.turns)+2)), p.counts.Saved+1, room)

@@ -64,7 +64,7 @@ func (p *budget) chargeLimits(t *task, result *wire.Result, links int64) {
 // limitReached returns the limit that the whole crawl has reached, if any, and otherwise when it will reach max_seconds.
 func (p *budget) limitReached(now time.Time) (_ crawl.Skip, deadline time.Time) {
 	p.discountOutages(now)
-	limits := p.spec.Limits
+	limits := p.allowance.Limits
 	if limits.MaxSeconds != nil {
 		deadline = p.limits.began.Add(time.Duration(*limits.MaxSeconds) * time.Second)
 	}
@@ -79,7 +79,7 @@ func (p *budget) limitReached(now time.Time) (_ crawl.Skip, deadline time.Time) 
 
 // byteRoom returns the wire.Visit.ByteRoom of a visit that has just begun.
 func (p *budget) byteRoom() int64 {
-	limit := p.spec.Limits.MaxBytes
+	limit := p.allowance.MaxBytes
 	if limit == nil || p.limits.reached != "" {
 		return 0
 	}
@@ -131,7 +131,7 @@ func (p *budget) finishReason() string {
 // roomAt returns how many more links may be lent at a host now. If no result that is still
 // to come can make room, it also returns the limit that has been reached.
 func (p *budget) roomAt(h *host) (room int64, reached crawl.Skip) {
-	limits := p.spec.Limits
+	limits := p.allowance.Limits
 	if p.limits.reached != "" {
 		return 0, p.limits.reached
 	}
@@ -245,7 +245,7 @@ func (p *budget) dropLink(t *task, why crawl.Skip) {
 // max_frontier. It takes all unsieved links for new, and leaves half of the room for pages
 // with more links than expected. Once nothing is left to count it allows one more.
 func (p *budget) frontierRoom() int64 {
-	limit := p.spec.Limits.MaxFrontier
+	limit := p.allowance.MaxFrontier
 	if limit == nil {
 		return plenty
 	}

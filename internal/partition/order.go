@@ -43,8 +43,9 @@ func (a embedAnswers) withTargets(embeds int64) int64 {
 // without embeds. It expects twice as many new embeds of each URL on loan as pages have had so far,
 // since a few pages, such as a blog's lists, have far more than the others.
 func (p *budget) linkRoom() int64 {
-	limit, r := p.spec.Limits.MaxPages, &p.queue.reserve
-	if limit == nil {
+	r := &p.queue.reserve
+	left, limited := p.allowance.pagesLeft(p.counts.Saved)
+	if !limited {
 		return plenty
 	}
 	waiting := r.waiting + p.renders.ExpectedURLs() + p.frontier.UnreportedEmbeds()
@@ -55,7 +56,7 @@ func (p *budget) linkRoom() int64 {
 	if embeds == 0 {
 		return plenty
 	}
-	left, pages := min(*limit-p.counts.Saved-int64(len(p.redirects.held))-waiting, math.MaxInt32), max(r.pages, 1)
+	left, pages := min(left-int64(len(p.redirects.held))-waiting, math.MaxInt32), max(r.pages, 1)
 	if waiting == 0 { // Held redirects may be waiting for links.
 		left = max(left, 1)
 	}
@@ -78,7 +79,7 @@ func (p *budget) embedsAt(h *host) int64 {
 		return int64(taken + p.frontier.Embeds(h.name))
 	case h.pages[0].awaited:
 		return 0
-	case p.spec.Limits.MaxPages != nil:
+	case p.allowance.limitsPages():
 		return h.embedsBehindTargets() + int64(p.frontier.Embeds(h.name))
 	}
 	return int64(p.frontier.Embeds(h.name))
@@ -123,7 +124,7 @@ func (p *budget) checkRoom(h *host) {
 	r, embeds := &p.queue.reserve, h.answers.withTargets(p.embedsAt(h))
 	r.waiting, h.embeds = r.waiting+embeds-h.embeds, embeds
 	room, limit := p.roomAt(h)
-	if room <= 0 && p.spec.Limits.MaxPages != nil {
+	if room <= 0 && p.allowance.limitsPages() {
 		h.passTargets()
 	}
 	onlyLinks := embeds == 0 || h.ready == 0 && len(h.pages) > 0 && !slices.ContainsFunc(h.pages, func(t *task) bool { return t.item.IsEmbed() }) // Its embeds are being loaded.
@@ -145,7 +146,7 @@ func (r *embedReserve) forget(h *host) {
 // releaseHeld lets the hosts go on that waited for other hosts' embeds.
 func (p *budget) releaseHeld(now time.Time) {
 	switch {
-	case p.spec.Limits.MaxPages == nil:
+	case !p.allowance.limitsPages():
 	case p.linkRoom() > 0:
 		for h := range p.queue.reserve.held {
 			p.hosts.hostChanged(now, h)

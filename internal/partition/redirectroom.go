@@ -22,11 +22,11 @@ func (s *redirects) pages() heldPages {
 
 // lacksRoom holds a redirect until the pages on loan show whether max_pages has room for it. It reports whether it did.
 func (p *chains) lacksRoom(t *task, r *heldRedirect) bool {
-	limit := p.spec.Limits.MaxPages
-	if limit == nil || r.unlikely || t.checkKey != 0 || len(r.result.Redirect.Records) == 0 {
+	left, limited := p.allowance.pagesLeft(p.counts.Saved)
+	if !limited || r.unlikely || t.checkKey != 0 || len(r.result.Redirect.Records) == 0 {
 		return false
 	}
-	if *limit-p.counts.Saved-p.redirects.pages().unlikely > p.lender.pagesOnLoan() {
+	if left-p.redirects.pages().unlikely > p.lender.pagesOnLoan() {
 		return false
 	}
 	p.redirects.keep(r)

@@ -124,7 +124,7 @@ func (p *renderedCrawl) AddFinds(page *wire.RenderPage, reply *wire.RenderReply)
 		parent.Depth = again.Depth - 1 // The link adds one, also if this has wrapped around.
 		p.intake.Admit(parent, link.Links())
 	}
-	if limit := p.spec.Limits.EmbedWaitS; limit != nil && found > 0 {
+	if limit := p.allowance.EmbedWaitS; limit != nil && found > 0 {
 		p.embedWait.waited = min(p.embedWait.waited, max(0, time.Duration(*limit)*time.Second-findsWait))
 	}
 	return found

@@ -54,7 +54,7 @@ func (p *permits) speaksForOthers(l *lookup, status int32) bool {
 // shareFailure passes a failed lookup at a third party on to the crawls that wait there, unless
 // the cause may be this crawl's own time limit or this worker's network.
 func (p *permits) shareFailure(now time.Time, l *lookup, f *wire.Failure) {
-	limit := p.spec.Limits.FetchTimeout()
+	limit := p.allowance.FetchTimeout()
 	if p.speaksForOthers(l, f.Status) && (limit == 0 || limit >= trouble.StrangerPatience) && !p.budget.webDown() {
 		p.table.RobotsFailed(now, l.host.name, &wire.RobotsFailure{Origin: l.origin, Failure: f})
 	}

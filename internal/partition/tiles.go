@@ -48,7 +48,7 @@ func (p *intake) fitTiles(from crawl.Entry, links crawl.Links) (crawl.Links, int
 
 // stopsTiles reports whether a limit on bytes or time is reached at a host. Those on pages stop no tile.
 func (p *intake) stopsTiles(h *host) bool {
-	limits := &p.spec.Limits
+	limits := &p.allowance.Limits
 	if most := limits.MaxBytesPerDomain; most != nil {
 		if used, _ := p.frontier.UsedBy(p.budget.domainOf(h).usage); used.Bytes >= *most {
 			return true

@@ -31,7 +31,7 @@ func seedKey(origin string) string { return origin + " seed" }
 
 func (p *triage) troubleTerms() trouble.Terms {
 	q := p.queue
-	return trouble.Terms{Patience: p.spec.Limits.HostPatience(), Troubled: q.inPhase[resting] + q.inPhase[overdue] + int(q.window.troubled())}
+	return trouble.Terms{Patience: p.allowance.HostPatience(), Troubled: q.inPhase[resting] + q.inPhase[overdue] + int(q.window.troubled())}
 }
 
 // applyOutcomes applies what a visit's requests have shown about their host. It goes by the end of

@@ -290,7 +290,7 @@ func (p *hosts) makeRoom(now time.Time, waiters []waiter, keep, keepTroubled int
 // waitingTerms stands for the settings that decide how long hosts wait, and whether their URLs are wanted at all.
 func (p *hosts) waitingTerms() uint32 {
 	if w := &p.queue.window; w.terms == 0 {
-		terms, _ := json.Marshal([]any{p.spec.Limits, p.spec.Politeness, p.spec.Scope, p.limits.reached}) // They came as JSON.
+		terms, _ := json.Marshal([]any{p.allowance.Limits, p.spec.Politeness, p.spec.Scope, p.limits.reached}) // They came as JSON.
 		w.terms = uint32(digest(string(terms))) | 1
 	}
 	return p.queue.window.terms
