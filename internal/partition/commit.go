@@ -110,7 +110,6 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 	if c.frontier.Checkpoint {
 		c.keep, c.changes.seeds = 0, slices.Clone(p.addedSeeds)
 	}
-	c.robots = p.permits.robots.Take(c.keep == 0)
 	if n := c.frontier.Refused.Count; n > 0 {
 		p.counts.Skips[string(crawl.SkipScope)] += n
 	}
@@ -118,11 +117,9 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 	for _, seed := range c.frontier.DeadEnds {
 		p.tally.warn(crawl.WarnSeedLeadsNowhere, 1, seed)
 	}
-	c.redirects = p.chains.redirects.commit(c.keep == 0)
-	c.hosts, c.cookies = p.triage.history.take(c.keep == 0), append(p.jars.cookies.Take(c.keep == 0), p.jars.innerCookies.Take(c.keep == 0)...)
-	c.renders, c.sweep = p.intake.renders.BeginCommit(c.keep == 0, p.cfg.NewName), p.intake.takeSweep(c.frontier)
-	c.novelty, c.held = p.results.content.tracker.Take(c.keep == 0), p.carryover.backlog.take(c.keep == 0)
-	c.notes = p.carryover.backlog.notes.take(c.keep == 0)
+	for _, part := range p.commitLog.durables {
+		part.Take(c)
+	}
 	discovered := max(p.chains.discovered(c.frontier.Discovered), known)
 	c.commit.Position = &wire.Position{
 		Sequence:      p.commitLog.log.position.GetSequence() + 1,

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -27,7 +28,7 @@ func (p *departure) ending() (wire.Ending, string) {
 		return wire.Ending_RELEASE, ""
 	case limited && pagesLeft <= 0:
 		return wire.Ending_FINISH, crawl.ReasonMaxPages
-	case p.hasNothingToFetch(stats) && len(*p.lateLinks) == 0 && p.renders.Len() == 0 && p.rereads.Idle(stats) && !p.carryover.awaitsBacklog():
+	case p.hasNothingToFetch(stats) && p.allAreIdle(stats):
 		return wire.Ending_FINISH, p.budget.finishReason()
 	case limits.MaxFrontier != nil && stats.Pending-int64(len(p.redirects.awaited)) > *limits.MaxFrontier: // as shown: see discovered
 		return wire.Ending_PAUSE, crawl.ReasonMaxFrontier
@@ -35,6 +36,10 @@ func (p *departure) ending() (wire.Ending, string) {
 		return wire.Ending_RELEASE, ""
 	}
 	return wire.Ending_KEEP, ""
+}
+
+func (p *departure) allAreIdle(stats frontier.Stats) bool {
+	return !slices.ContainsFunc(p.durables, func(part durable) bool { return !part.Idle(stats) })
 }
 
 // hasNothingToFetch also holds if a limit has left only checks that were kept for last.

@@ -12,9 +12,10 @@ const (
 // chargeState brings up to date what the crawl's account holds for the partition's own state. The frontier, the
 // renders and the cache of robots.txt charge for themselves. Whatever else can grow must be in this sum.
 func (p *commitLog) chargeState() {
-	bytes := crawlBytes + p.logBytes + p.content.size() + int64(len(*p.signing)*signingSiteBytes)
-	bytes += int64(p.cookies.Size() + p.innerCookies.Size() + p.redirects.size() + p.backlog.size())
-	bytes += int64(seedsCopies*(p.specBytes+p.addedSeedBytes) + taskBytes*p.queue.tasks + p.history.size())
+	bytes := crawlBytes + p.logBytes + int64(seedsCopies*(p.specBytes+p.addedSeedBytes)+taskBytes*p.queue.tasks)
+	for _, part := range p.durables {
+		bytes += part.Size()
+	}
 	p.state.Resize(bytes)
 }
 

@@ -9,8 +9,6 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/partition/frontier"
-	"github.com/harborlight/fairshare/internal/partition/rendering"
-	"github.com/harborlight/fairshare/internal/partition/reread"
 	"github.com/harborlight/fairshare/internal/partition/retried"
 	"github.com/harborlight/fairshare/internal/partition/robotstxt"
 	"github.com/harborlight/fairshare/internal/share/memory"
@@ -49,9 +47,6 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 		return nil, err
 	}
 	p.commitLog.log = newLog(stored, a.Head, clock(), cfg.Logged)
-	p.triage.history = newHistory(position.GetTries(), stored.Entries)
-	p.connect()
-	p.results.restoreContent(stored.Entries)
 	for _, entry := range stored.Entries {
 		for _, seed := range entry.Seeds {
 			p.addedSeeds, p.addedSeedBytes = append(p.addedSeeds, seed), p.addedSeedBytes+len(seed)
@@ -60,20 +55,13 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 	if err := p.applyAssignment(a); err != nil {
 		return nil, err
 	}
-	p.triage.history.controls.Inherit(p.spec.Retry.Served)
 	if err := p.openFrontier(ctx, stored.Entries); err != nil {
 		return nil, err
 	}
-	for _, entry := range stored.Entries {
-		p.permits.robots.Restore(entry.Robots)
-		p.jars.restoreCookies(entry.Cookies)
-		p.chains.redirects.restore(clock(), entry.Redirects)
+	for _, part := range p.durables() {
+		p.connect()
+		part.Restore(clock(), position, stored.Entries)
 	}
-	p.intake.renders = rendering.Open(p.rendered(), cfg.Memory, position, stored.Entries)
-	p.intake.rereads = reread.Open(p.frontier, p.spec.Scope, position, stored.Entries)
-	p.connect()
-	p.intake.reviewScope(p.terms.Scope.Listed())
-	p.carryover.restoreBacklog(stored.Entries)
 	p.commitLog.logBytes = p.commitLog.log.size()
 	p.commitLog.chargeState()
 	p.table = cfg.Agent.Open(p.crawl, p.token, p.policy(), cfg.Wake)

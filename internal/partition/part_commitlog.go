@@ -7,7 +7,6 @@ import (
 	"github.com/harborlight/fairshare/internal/partition/rendering"
 	"github.com/harborlight/fairshare/internal/partition/robotstxt"
 	"github.com/harborlight/fairshare/internal/share/memory"
-	"github.com/harborlight/fairshare/internal/web/cookies"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -28,19 +27,13 @@ type commitLog struct {
 // commitLogNeeds is all that commitLog may use of the rest of the partition.
 type commitLogNeeds struct {
 	*common
-	backlog      *watchBacklog    // owned by carryover
+	durables     []durable
 	closed       *bool            // owned by departure
-	content      *content         // owned by results
-	cookies      *cookies.Jar     // owned by jars
 	exclusions   *exclusions      // owned by permits
 	failureBytes *int64           // owned by tally
-	history      *history         // owned by triage
-	innerCookies *cookies.Jar     // owned by jars
 	queue        *queue           // owned by hosts
-	redirects    *redirects       // owned by chains
 	renders      *rendering.Queue // owned by intake
 	robots       *robotstxt.Cache // owned by permits
-	signing      *signingSites    // owned by results
 	unrecorded   *time.Time       // owned by triage
 
 	budget interface {

@@ -2,9 +2,6 @@ package partition
 
 import (
 	"time"
-
-	"github.com/harborlight/fairshare/internal/partition/rendering"
-	"github.com/harborlight/fairshare/internal/partition/reread"
 )
 
 // departure decides when the partition leaves its holder. An ending is the way of leaving: the crawl finishes, pauses
@@ -22,15 +19,13 @@ type departure struct {
 // departureNeeds is all that departure may use of the rest of the partition.
 type departureNeeds struct {
 	*common
+	durables  []durable
 	changes   *changes         // owned by commitLog
-	lateLinks *lateLinks       // owned by intake
 	limits    *limits          // owned by budget
 	loans     map[string]*loan // owned by lender
 	local     *loan            // owned by lender
 	queue     *queue           // owned by hosts
 	redirects *redirects       // owned by chains
-	renders   *rendering.Queue // owned by intake
-	rereads   *reread.Queue    // owned by intake
 
 	budget interface {
 		finishReason() string
@@ -38,7 +33,6 @@ type departureNeeds struct {
 		hurryEmbeds() (waiting bool)
 	}
 	carryover interface {
-		awaitsBacklog() bool
 		reviewWatchBacklog(now time.Time)
 	}
 	chains interface {

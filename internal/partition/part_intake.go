@@ -25,6 +25,7 @@ type intake struct {
 // intakeNeeds is all that intake may use of the rest of the partition.
 type intakeNeeds struct {
 	*common
+	rendered  rendering.Crawl
 	backlog   *watchBacklog // owned by carryover
 	changes   *changes      // owned by commitLog
 	closed    *bool         // owned by departure
