@@ -23,7 +23,7 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 	p := &Partition{
 		common: common{
 			cfg:     cfg,
-			holding: holding{crawl: a.Crawl, token: a.Head.Token, lease: fmt.Sprintf("%s/%d", a.Head.Partition, a.Head.Token)},
+			holding: holding{crawl: a.Crawl, token: a.Head.Token, lease: fmt.Sprintf("%s/%d", a.Head.PartitionID(), a.Head.Token)},
 			counts:  &wire.Position{Saved: position.GetSaved(), Failed: position.GetFailed(), Skips: map[string]int64{}, Needs: position.GetNeeds(), Mends: position.GetMends()},
 		},
 		hosts:     hosts{queue: newQueue()},

@@ -83,7 +83,7 @@ func decode(id string, data []byte) (ledger.Crawl, error) {
 
 func crawlOf(id string, retired *wire.RetiredCrawl) (ledger.Crawl, error) {
 	var spec crawl.Spec
-	if json.Unmarshal(retired.Record.GetSpec(), &spec) != nil || retired.Head.GetPartition() != id { // or a sound record under another's name
+	if json.Unmarshal(retired.Record.GetSpec(), &spec) != nil || retired.Head.PartitionID().Crawl() != id { // or a sound record under another's name
 		return ledger.Crawl{}, errDamaged(id)
 	}
 	spec.Seeds = retired.Seeds

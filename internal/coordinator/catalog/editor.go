@@ -86,7 +86,7 @@ func (e *Editor) Add(ctx context.Context, retired []*wire.RetiredCrawl) error {
 	return e.edit(ctx, func(c *change) (err error) {
 		crawls := make([]ledger.Crawl, len(retired))
 		for i, r := range retired {
-			if crawls[i], err = crawlOf(r.Head.GetPartition(), r); err != nil {
+			if crawls[i], err = crawlOf(r.Head.PartitionID().Crawl(), r); err != nil {
 				return err
 			}
 		}

@@ -144,7 +144,7 @@ func (r *retirer) retire(ctx context.Context) error {
 	}
 	byID := map[string]*wire.RetiredCrawl{}
 	for _, c := range due {
-		byID[c.Head.Partition] = c
+		byID[c.Head.PartitionID().Crawl()] = c
 	}
 	tidied, failure := forEach(ctx, r.cfg, r.editor.AwaitBackup, byID, func(ctx context.Context, id string, c *wire.RetiredCrawl) error {
 		return r.deleteOrphans(ctx, id, c.Files)
@@ -160,7 +160,7 @@ func (r *retirer) retire(ctx context.Context) error {
 	for i, c := range due {
 		// Listing is the store's most expensive call, so most crawls are spared a second one.
 		// What became of the jobs of earlier terms is not known.
-		ids[i] = c.Head.Partition
+		ids[i] = c.Head.PartitionID().Crawl()
 		if _, done := slices.BinarySearch(tidied, ids[i]); !done || r.jobs.failedLately(ids[i]) || c.Record.Created <= r.began.UnixNano() {
 			r.rechecks[ids[i]] = time.Now().Add(recheckAfter)
 		}

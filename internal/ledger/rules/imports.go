@@ -25,7 +25,7 @@ func (c *crawlState) awaitsUpload() bool {
 
 // enterNew is enter for a crawl that has just been submitted.
 func (a *Admission) enterNew(s Submission, record *wire.CrawlRecord) error {
-	head := &wire.Head{Partition: s.ID, Token: s.token, Position: &wire.Position{}}
+	head := &wire.Head{Partition: string(wire.FirstPartition(s.ID)), Token: s.token, Position: &wire.Position{}}
 	if s.Spec.IsImport() {
 		head.Position.Import = new(wire.Import)
 	}

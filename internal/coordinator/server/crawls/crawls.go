@@ -179,5 +179,5 @@ func (s *Service) Partitions(ctx context.Context, caller httpapi.Caller, id stri
 	if err != nil {
 		return nil, err
 	}
-	return []api.Partition{{ID: c.Head.Partition, Worker: httpapi.Optional(c.Worker), Token: c.Token}}, nil
+	return []api.Partition{{ID: string(c.Head.PartitionID()), Worker: httpapi.Optional(c.Worker), Token: c.Token}}, nil
 }
