@@ -23,7 +23,7 @@ import (
 // A bench is one crawl's partition with a real frontier and gate, on simulated
 // time. It plays the worker and the ledger. A page's record is its URL on a line.
 type bench struct {
-	t      *testing.T
+	t      testing.TB
 	now    time.Time
 	store  *storetest.Store
 	pool   *frontier.Pool
@@ -55,7 +55,7 @@ type bench struct {
 	rendererWorks func() bool // says whether a control is answered. Without it none is
 }
 
-func newBench(t *testing.T, configure func(*crawl.Spec)) *bench {
+func newBench(t testing.TB, configure func(*crawl.Spec)) *bench {
 	b := &bench{t: t, now: time.Unix(1e9, 0), store: storetest.New(), spec: crawl.DefaultSpec(), head: &wire.Head{Partition: "p"}}
 	b.site = func(*wire.Task) *wire.Result { return &wire.Result{} }
 	b.gate = gate.New(b.now, 1, nil, time.Time{})
