@@ -211,6 +211,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 190 | [The API is divided by subject](190-the-api-is-divided-by-subject.md) |
 | 191 | [Ten more reports, and bounds for tiles](191-ten-more-reports.md) |
 | 192 | [Every warning's advice is tested](192-every-warnings-advice-is-tested.md) |
+| 194 | [The partition is made of parts](194-the-partition-is-made-of-parts.md) |
 | 201 | [Links in books and office files](201-links-in-office-files.md) |
 | 202 | [Tiles that nothing lists, and files without a sign](202-tiles-and-files-without-a-sign.md) |
 | 203 | [More kinds of ZIP, and the wait for a window](203-zips-and-windows.md) |

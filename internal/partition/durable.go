@@ -45,7 +45,7 @@ func (p *chains) Restore(now time.Time, _ *wire.Position, log []*wire.LogEntry) 
 }
 func (p *chains) Take(c *PendingCommit)    { c.redirects = p.redirects.commit(c.isCheckpoint()) }
 func (p *chains) Size() int64              { return int64(p.redirects.size()) }
-func (p *chains) Idle(frontier.Stats) bool { return true } // A held redirect is pending in the frontier.
+func (p *chains) Idle(frontier.Stats) bool { return true } // hasNothingToFetch asks about held redirects.
 
 func (p *triage) Restore(_ time.Time, position *wire.Position, log []*wire.LogEntry) {
 	p.history = newHistory(position.GetTries(), log)

@@ -10,7 +10,7 @@ import (
 
 // budget counts what the crawl has spent of its limits, and says whether a URL has room. Room is the pages or
 // bytes that a limit still allows. An outage is time in which the holder could not work.
-// Invariant: an outage uses up no limit, and a limit on a host or domain stops no embed.
+// Invariant: an outage uses up no limit, and no link is lent without room for every page that is on loan at its host.
 type budget struct {
 	budgetNeeds
 

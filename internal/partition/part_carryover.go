@@ -10,7 +10,7 @@ import (
 )
 
 // carryover keeps a watch's backlog: the links that one run had no room or time for, which the next run takes up.
-// Invariant: the crawl does not finish while links of the backlog still wait to be admitted.
+// Invariant: until the crawl reaches a limit, it does not finish while links of the backlog wait to be admitted.
 type carryover struct {
 	carryoverNeeds
 

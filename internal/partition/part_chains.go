@@ -13,7 +13,7 @@ import (
 
 // chains follows redirects. A chain is a URL and the targets that it leads to. A held redirect is one that has been
 // fetched and is not saved yet, since its target has no outcome.
-// Invariant: every held redirect is saved or failed before the crawl finishes.
+// Invariant: a held redirect is neither saved nor committed, so a new holder asks for its URL again.
 type chains struct {
 	chainsNeeds
 

@@ -9,9 +9,9 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// intake decides which links enter the frontier. A link is vetted when the crawl's limits on linked files and
-// tiles have let it pass. Links come from a response, from a browser's rendering, or from a rereading of a saved page.
-// Invariant: a page's links enter in the same step as the page's result, so a commit has both or neither.
+// intake decides which links enter the frontier, and admit.go has the only way in. Links come from a response, from
+// a browser's rendering of a saved page, or from a rereading, which searches a saved page again for a wider scope.
+// Invariant: a response's links enter in the same step as its result, so a commit has both or neither.
 type intake struct {
 	intakeNeeds
 

@@ -8,7 +8,7 @@ import (
 
 // jars holds the crawl's cookies, and decides which cookies and ids each request carries. The main jar has those
 // of seeds, of robots.txt and of a signed-in session. Inner cookies are those that other pages have set.
-// Invariant: unless the crawl shares its cookies, a page's first request carries no inner cookie.
+// Invariant: inner cookies go only to a URL that has turned away a request without them.
 type jars struct {
 	jarsNeeds
 
