@@ -6,6 +6,8 @@ Under [one visitor for each page](160-one-visitor-for-each-page.md), four kinds 
 ## What we do
 An answer that shows nothing is tested if the request lacked an id of its seed, whatever the id's name. A page first gets a visitor who walks. If that visitor is refused too, or an embed is refused under its page's ids, the last request has the seed's ids. A page that is served only then is saved with the warning `cookies_forgotten`, as it already was when a `HEAD` got no id.
 
+A permanent redirect is tested like a temporary one, unless its target keeps the page's path. Pages that have really moved have a count of their own, so that 20 of them do not end the tests of other refusals.
+
 ## The cost
 A missing page at a site with sessions takes one more request, until 20 in a row have not helped. A missing embed takes one more. Sites whose only ids are a counter's or a bot filter's now pay for those walks too. An empty embed is not asked for again, since it may count its requests.
 
@@ -23,3 +25,5 @@ These kinds stay in [the limits](../docs/limits.md#cookies-and-signed-in-crawls)
 |---|---|
 | the case `_ga` of `TestAPageThatShowsNothingIsAskedForAgainOnlyIfItLackedItsSeedsSession` | `_pass` is asked for again, and a cookie that is no id is not |
 | the case "the seed's session" of `url_blocked` in `TestAUserWhoFollowsAWarningsAdviceGetsThePage` | The first crawl now gets the file, so that advice is gone. `TestWhatASiteKeepsFromNewcomersIsSaved` has the 403 |
+| `TestAPermanentRedirectIsARefusalOnlyIfItLeadsToTheFrontPage` | `TestAPermanentRedirectMayBeARefusalUnlessItKeepsThePagesPath` |
+| `TestLiftingAnExclusionWarnsOfTheQueuedLinksThatItHasCost` | Such links now return ([2035](bugs/2035-excluded-links-do-not-return.md)). `TestLiftingAnExclusionWarnsOfTheQueuedLinksThatAnEarlierFormatHasDropped` has the warning and its advice |

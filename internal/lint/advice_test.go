@@ -31,7 +31,7 @@ var adviceTests = map[string]string{
 	"embeds_given_up":            followsAdvice,
 	"embeds_not_fetched":         "internal/faulttest TestACancelWarnsOfTheEmbedsThatSavedPagesLack",
 	"end_unknown":                "lab/e2e hiddenCut", // nothing helps
-	"excluded_for_good":          "internal/partition TestLiftingAnExclusionWarnsOfTheQueuedLinksThatItHasCost",
+	"excluded_for_good":          "internal/partition TestLiftingAnExclusionWarnsOfTheQueuedLinksThatAnEarlierFormatHasDropped",
 	"file_broken":                "internal/faulttest TestAnotherImportGetsTheFilesThatWereMissingOrBroken",
 	"file_in_parts":              "internal/coordinator/public TestAnImportWarnsOfAFileInPartsAndAWholeCaptureTakesItsPlace",
 	"file_missing":               "internal/faulttest TestAnotherImportGetsTheFilesThatWereMissingOrBroken",

@@ -34,11 +34,15 @@ const alone = "alone"
 
 // mayLeaveToTwin is true of a URL that has failed only once its own twin is saved, since that does not stand alone.
 func (p *hosts) mayLeaveToTwin(t *task) bool {
-	return p.servedByOtherScheme(t.item.Entry) && (!t.failures.Failed() || p.history.hasAnswered(twinKey(otherScheme(t.item.Entry))))
+	return p.servedByOtherScheme(t.item.Entry) && !p.history.hasAnswered(ledBackKey(t.item.URL)) && (!t.failures.Failed() || p.history.hasAnswered(twinKey(otherScheme(t.item.Entry))))
 }
 
 // twinKey is the name under which history remembers that a twin was served. Most are front pages, and need no name of their own.
 func twinKey(url string) string { return seedKey(strings.TrimSuffix(url, "/")) }
+
+// Under these names history remembers that a URL was left to its twin, and that a seed's redirects have led back to a URL before that.
+func leftKey(url string) string    { return "left " + url }
+func ledBackKey(url string) string { return "led back " + url }
 
 // noteTwin remembers that a twin has stood in for its bare name. It has unless it redirects to https at the same host.
 func noteTwin(h *history, e crawl.Entry, result *wire.Result) {
@@ -60,19 +64,28 @@ func noteTwin(h *history, e crawl.Entry, result *wire.Result) {
 // leaveToTwin gives a bare name up by one scheme. It may have been another seed that has shown the other to work.
 func (p *hosts) leaveToTwin(now time.Time, t *task) {
 	e := t.item.Entry
+	if t.failures.Failed() { // Otherwise its twin stands alone, and says so itself.
+		p.history.noteAnswer(leftKey(e.URL))
+	}
 	e.Details = e.Details.With(crawl.SchemeGuessed, alone)
 	p.addTwin(e)
 	p.tally.fail(now, t, crawl.FailScheme, "the site answers by the other scheme")
 }
 
-// returnFromTwin has that URL fetched after all if its twin only redirects to it.
+// returnFromTwin has that URL fetched after all if its twin's redirects lead back to it, by any way.
 func (p *hosts) returnFromTwin(e crawl.Entry, result *wire.Result) {
-	if e.Details.Get(crawl.SchemeGuessed) != alone {
+	if !e.IsSeed() {
 		return
 	}
 	for link := range crawl.Links(result.Links).Each() {
-		if link.Hop == crawl.HopRedirect && string(link.URL) == otherScheme(e) {
+		if link.Hop != crawl.HopRedirect {
+			continue
+		}
+		switch target := string(link.URL); {
+		case e.Details.Get(crawl.SchemeGuessed) == alone && target == otherScheme(e), p.history.hasAnswered(leftKey(target)):
 			p.intake.admitToRefetch(e.Follow(link), alone)
+		case e.IsTarget() && strings.HasPrefix(target, "https:") && !p.history.hasAnswered(weburl.Origin(target)):
+			p.history.noteAnswer(ledBackKey(target))
 		}
 	}
 }

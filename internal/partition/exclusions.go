@@ -51,7 +51,7 @@ func (p *permits) checkExcluded(now time.Time, t *task) verdict {
 		p.awaitCheck(t.host, nil)
 		return postponed
 	case excluded:
-		if way := p.rereads.BestWay(t.item.Entry); way.IsSeed() && !way.IsTarget() && t.lookup == nil && t.checkKey == 0 {
+		if way := p.rereads.BestWay(t.item.Entry); t.lookup == nil && t.checkKey == 0 {
 			p.frontier.SetAside(way)
 		}
 		p.tally.fail(now, t, crawl.FailExcluded, "")

@@ -402,22 +402,62 @@ func TestAnAddedSeedIsFetchedAlthoughItHasFailedOrWasExcludedBefore(t *testing.T
 	})
 }
 
-func TestLiftingAnExclusionWarnsOfTheQueuedLinksThatItHasCost(t *testing.T) {
+func TestWhatWasExcludedInTheQueueIsSavedOnceAfterALift(t *testing.T) {
+	const excluded, moved = "http://h0.test/excluded", "http://h0.test/moved"
+	for _, hop := range []crawl.Hop{crawl.HopLink, crawl.HopEmbed, crawl.HopRedirect} {
+		for _, added := range []string{"never", "before", "at the lift", "after"} {
+			synctest.Test(t, func(t *testing.T) {
+				b, isQueued, isLifted := newBench(t, func(*crawl.Spec) {}), false, false
+				b.site = func(task *wire.Task) *wire.Result {
+					switch {
+					case task.Url == excluded && !isLifted:
+						isQueued = true
+						return &wire.Result{Outcome: wire.Outcome_ASK_AGAIN, Details: task.Details}
+					case task.Url == moved:
+						return b.redirecting(task, excluded)
+					case task.Path != "":
+						return withStatus(200, tree(200, 1)(task))
+					case hop == crawl.HopRedirect:
+						return withStatus(200, linking(crawl.HopLink, moved, "http://h0.test/1"))
+					}
+					result := withStatus(200, linking(hop, excluded))
+					result.Links = append(result.Links, linking(crawl.HopLink, "http://h0.test/1").Links...)
+					return result
+				}
+				addIf := func(when string) {
+					if when == added {
+						b.addSeeds(excluded)
+						b.change(func(*crawl.Spec) {})
+					}
+				}
+				b.stepUntil(func() bool { return isQueued })
+				b.change(func(s *crawl.Spec) { s.Scope.Exclude = []string{"excluded"} })
+				b.stepUntil(func() bool { return b.head.Position.GetFailed() == 1 })
+				addIf("before")
+				b.stepUntil(func() bool { return b.head.Position.GetSaved() > 5 })
+				isLifted = true
+				b.change(func(s *crawl.Spec) { s.Scope.Exclude = nil })
+				addIf("at the lift")
+				b.takeOver()
+				b.stepUntil(func() bool { return b.head.Position.GetSaved() > 15 })
+				addIf("after")
+				b.stepUntil(b.hasEnded)
+				if end := b.head.Position; b.archived()[excluded] != 1 || len(b.warnings()) > 0 || end.Discovered != end.Saved+end.Failed {
+					t.Errorf("by the hop %c, added %s, it is saved %d times: %v", hop, added, b.archived()[excluded], end)
+				}
+			})
+		}
+	}
+}
+
+func TestLiftingAnExclusionWarnsOfTheQueuedLinksThatAnEarlierFormatHasDropped(t *testing.T) {
 	const excluded = "http://h0.test/excluded"
 	synctest.Test(t, func(t *testing.T) {
-		b := newBench(t, func(*crawl.Spec) {})
-		b.site = func(task *wire.Task) *wire.Result {
-			if task.Path == "" {
-				return withStatus(200, linking(crawl.HopLink, excluded, "http://h0.test/1"))
-			}
-			return withStatus(200, tree(40, 1)(task))
-		}
+		b := newBench(t, func(s *crawl.Spec) { s.Scope.Exclude = []string{"excluded"} })
+		b.site = func(task *wire.Task) *wire.Result { return withStatus(200, tree(40, 1)(task)) }
 		b.stepUntil(func() bool { return b.head.Position.GetSaved() > 0 })
-		b.change(func(s *crawl.Spec) { s.Scope.Exclude = []string{"excluded"} })
-		b.stepUntil(func() bool { return b.head.Position.GetFailed() == 1 })
-		b.wantWarningCounts(nil)
+		b.p.counts.Skips[string(crawl.FailExcluded)]++ // Nothing is set aside for it.
 		b.change(func(s *crawl.Spec) { s.Scope.Exclude = nil })
-		b.takeOver()
 		b.stepUntil(func() bool { return b.head.Position.GetSaved() > 5 })
 		b.wantWarningCounts(map[crawl.WarningCode]int64{crawl.WarnStillExcluded: 1})
 		b.addSeeds(excluded)

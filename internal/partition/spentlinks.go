@@ -1,6 +1,6 @@
 package partition
 
-// A temporary redirect may be a refusal, after which a visitor walks to the page and asks again (visitors.go). It may also be the
+// A redirect may be a refusal, after which a visitor walks to the page and asks again (visitors.go). It may also be the
 // answer of a link that works only once, such as /get?ticket=7. The second answer of such a link says "expired", and must not be saved.
 //
 // So the redirect is first asked for once more, exactly as before. If no redirect comes, the link is spent, and its first answer is saved.
@@ -8,6 +8,7 @@ package partition
 // A visitor then walks, but a further redirect does not replace the first.
 
 import (
+	"strings"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -25,8 +26,9 @@ func (p *chains) askAfterRedirect(now time.Time, t *task, r *heldRedirect) bool 
 	if r.stands || len(redirect.Records) == 0 {
 		return false
 	}
-	if capture.IsPermanent(int(r.result.Status)) && (weburl.RequestURI(redirect.Target) != "/" || !p.jars.lackedIDs(now, t).HasSession()) {
-		return false // The page has moved, unless the site sends visitors without a session to its front page.
+	isMove := capture.IsPermanent(int(r.result.Status))
+	if isMove && (keepsPath(t.item.URL, redirect.Target) || len(p.jars.lackedIDs(now, t)) == 0 || t.host.futileMoves >= maxFutile && !t.host.hasRelented) {
+		return false
 	}
 	isPlainRefusal := cookies.LeadsBack(t.item.Via, redirect.Target) || cookies.Returns(redirect.Target, t.item.URL)
 	if isPlainRefusal || !p.jars.hasOwnVisitor(t) || len(redirect.Records) > maxFirstAnswerBytes {
@@ -38,6 +40,17 @@ func (p *chains) askAfterRedirect(now time.Time, t *task, r *heldRedirect) bool 
 	t.firstAnswer, t.item.Details = r, t.item.Details.With(crawl.Repeated, "1")
 	p.queue.putBack(t)
 	return true
+}
+
+// keepsPath is true of a move to another scheme, host or folder, or to the same path with a slash. No notice has its page's name.
+func keepsPath(url, target string) bool {
+	split := func(url string) (path, query string) {
+		path, query, _ = strings.Cut(weburl.RequestURI(url), "?")
+		return strings.ToLower(strings.TrimSuffix(path, "/")), query
+	}
+	path, query := split(url)
+	newPath, newQuery := split(target)
+	return query == newQuery && (path == newPath || path != "" && strings.HasSuffix(newPath, path))
 }
 
 // judgeLaterAnswer takes the target of a later answer to a task that keeps its first. The target is empty if the answer is no redirect.

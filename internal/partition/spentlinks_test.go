@@ -43,9 +43,9 @@ func TestOnlyARedirectThatComesAgainIsARefusal(t *testing.T) {
 	}
 }
 
-func TestAPermanentRedirectIsARefusalOnlyIfItLeadsToTheFrontPage(t *testing.T) {
+func TestAPermanentRedirectMayBeARefusalUnlessItKeepsThePagesPath(t *testing.T) {
 	const page = frontPage + "a"
-	for target, want := range map[string]int{frontPage: 2, frontPage + "b": 1} {
+	for target, want := range map[string]int{frontPage: 2, frontPage + "notice": 3, page + "/": 1, frontPage + "new/" + page[len(frontPage):]: 1} {
 		b, requests := newBench(t, func(*crawl.Spec) {}), 0
 		b.site = func(task *wire.Task) *wire.Result {
 			if task.Url == homePage {

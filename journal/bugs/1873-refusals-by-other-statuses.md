@@ -10,4 +10,4 @@ Status: mended
 
 **Fix.** Every lasting 4xx does, and any redirect to the front page, if the seed has a session.
 
-**Test.** `TestAPageThatShowsNothingIsAskedForAgainOnlyIfItLackedItsSeedsSession` in `internal/worker/pipeline`, and `TestAPermanentRedirectIsARefusalOnlyIfItLeadsToTheFrontPage` in `internal/partition`.
+**Test.** `TestAPageThatShowsNothingIsAskedForAgainOnlyIfItLackedItsSeedsSession` in `internal/worker/pipeline`, and `TestAPermanentRedirectMayBeARefusalUnlessItKeepsThePagesPath` in `internal/partition`.

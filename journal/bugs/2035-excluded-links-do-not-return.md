@@ -1,12 +1,15 @@
 # 2035. Links that were excluded while queued do not return
 
-Status: open
-Still wrong: Links that were already queued when an exclusion was added do not return when it is lifted. The crawl warns `excluded_for_good`.
+Status: mended
+
+**Showed as:** Links that were already queued when an exclusion was added do not return when it is lifted. The crawl warns `excluded_for_good`.
 
 **Found by** the work on [limits](../166-limits-stop-only-links.md).
 
 **Cause.** Such links are not kept, because users exclude a trap to be rid of millions of them.
 
-**Fix.** None was attempted.
+**Fix.** Every URL that is excluded in the queue now waits where excluded seeds did, which takes no memory. `excluded_for_good` remains for the links that an earlier format has dropped.
 
-**Test.** `TestAQueuedLinkReturnsWhenItsExclusionIsLifted` in `internal/partition` is expected to fail.
+**Cost.** The links of an excluded trap stay in the stored frontier until the crawl ends, and each lift has them matched again.
+
+**Test.** `TestAQueuedLinkReturnsWhenItsExclusionIsLifted` and `TestWhatWasExcludedInTheQueueIsSavedOnceAfterALift` in `internal/partition`.

@@ -59,6 +59,7 @@ func TestWhatASiteKeepsFromNewcomersIsSaved(t *testing.T) {
 	t.Parallel()
 	for name, refuse := range map[string]http.HandlerFunc{
 		"/picture.png": http.NotFound,
+		"/story":       http.RedirectHandler("/notice", http.StatusMovedPermanently).ServeHTTP,
 		"/data.js":     func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) },
 	} {
 		t.Run(name, func(t *testing.T) {

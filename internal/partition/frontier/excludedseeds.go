@@ -1,7 +1,8 @@
 package frontier
 
-// A seed that an exclusion matches has failed, but no page will bring it back when the exclusion is lifted. So it waits in a
+// A seed or a queued link that an exclusion matches has failed, but no page will bring it back when the exclusion is lifted. So it waits in a
 // queue of its own, where it takes no memory and is not pending. After each lift the caller reviews that queue once.
+// This file calls them all seeds, since they return without a page that links to them.
 
 import (
 	"strings"

@@ -1,14 +1,12 @@
 package partition
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -30,11 +28,9 @@ func TestABareNameIsAskedForAgainIfHTTPLeadsBackThroughAnotherAddress(t *testing
 	if archived[plain] != 1 || archived[between] != 1 {
 		t.Fatalf("it has not followed the way by http, and has saved %v", archived)
 	}
-	var breach error
 	if archived[secure] != 1 {
-		breach = fmt.Errorf("https is back, but it has saved only %v", archived)
+		t.Errorf("https is back, but it has saved only %v", archived)
 	}
-	knownbug.Shows(t, "2033", breach)
 }
 
 func TestASeedThatIsAddedAtMaxSecondsIsPending(t *testing.T) {
@@ -54,11 +50,9 @@ func TestASeedThatIsAddedAtMaxSecondsIsPending(t *testing.T) {
 		if b.stepUntil(b.hasEnded); b.archived()[added] != 0 || stopped() != stoppedBefore+1 {
 			t.Fatalf("the limit has not stopped the seed: %v", b.head.Position)
 		}
-		var breach error
 		if pending() != pendingBefore+1 {
-			breach = fmt.Errorf("%d URLs were pending without the seed, and %d are with it", pendingBefore, pending())
+			t.Errorf("%d URLs were pending without the seed, and %d are with it", pendingBefore, pending())
 		}
-		knownbug.Shows(t, "2034", breach)
 	})
 }
 
@@ -76,10 +70,8 @@ func TestAQueuedLinkReturnsWhenItsExclusionIsLifted(t *testing.T) {
 		b.change(func(s *crawl.Spec) { s.Scope.Exclude = []string{"excluded"} })
 		b.stepUntil(func() bool { return b.head.Position.GetFailed() == 1 })
 		b.change(func(s *crawl.Spec) { s.Scope.Exclude = nil })
-		var breach error
 		if b.stepUntil(b.hasEnded); b.archived()[excluded] != 1 {
-			breach = fmt.Errorf("%s is not saved, and the crawl warns %v", excluded, b.warnings())
+			t.Errorf("%s is not saved, and the crawl warns %v", excluded, b.warnings())
 		}
-		knownbug.Shows(t, "2035", breach)
 	})
 }
