@@ -80,7 +80,6 @@ func TestTheCostsOfSearch(t *testing.T) {
 		wacz := func() {
 			n.await("the WACZ is ready", func() bool { return n.ask(&n.api, "GET /v1/crawls/"+c.ID+"/wacz?text=true", "").Code == 200 })
 		}
-		report(fmt.Sprintf("a WACZ of %d MB with text, from records", c.Progress.Bytes/1e6), wacz)
 		n.call("PATCH /v1/collections/news", `{"search": "auto"}`, nil)
 		report(fmt.Sprint("indexing ", pages, " pages, with merging"), func() {
 			n.findIndexed(searchNews + "nosuchword")
@@ -89,7 +88,7 @@ func TestTheCostsOfSearch(t *testing.T) {
 		time.Sleep(3 * time.Minute)
 		t.Logf("the index has %d bytes for a page", n.storedBytes(indexing.Prefix)/int64(pages))
 		n.restart("c0")
-		report("that WACZ, from the index", wacz)
+		report(fmt.Sprintf("a WACZ of %d MB with text, from the index", c.Progress.Bytes/1e6), wacz)
 
 		n.farSearch.Store(true)
 		for _, blocked := range []bool{false, true} {
@@ -105,6 +104,11 @@ func TestTheCostsOfSearch(t *testing.T) {
 					t.Logf("%-10s %s, block %-5t %8d hits  store %-8v CPU %-9v real %v", words, cache, blocked, found.Total, waited, cpu, real)
 				}
 			}
+		}
+		if copies == 1 {
+			n.call("PATCH /v1/collections/news", `{"search": "off"}`, nil)
+			n.restart("c0")
+			report("that WACZ, from the records", wacz)
 		}
 	})
 }

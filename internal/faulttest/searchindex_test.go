@@ -319,3 +319,37 @@ func TestAPageThatKillsWorkersCostsThreeOfThemAndOnlyItsOwnWords(t *testing.T) {
 		}
 	})
 }
+
+func TestACrawlThatTakesManyJobsIsSearchedWhole(t *testing.T) {
+	t.Parallel()
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		texts := map[string]string{}
+		for page := range 12 { // Words that all differ take far more memory than their text.
+			var text strings.Builder
+			for word := range 5000 {
+				fmt.Fprintf(&text, " p%dw%d", page, word)
+			}
+			texts[fmt.Sprint("/", page)] = "lead" + text.String()
+		}
+		var jobs atomic.Int64
+		n.net.SetHook(func(call rpctest.Call) (none rpctest.Fault) {
+			if r, ok := call.Request.(*wire.SearchWorkRequest); ok && r.Made != nil {
+				jobs.Add(1)
+			}
+			return none
+		})
+		o := n.open(outlet{})
+		n.save("news", n.write(o, texts), "")
+		for range 2 { // before merging, and after
+			for page := range len(texts) {
+				if found := n.findIndexed(fmt.Sprintf("%s%%22p%dw7+p%[2]dw8%%22", searchNews, page)); urlsOf(found) != o.url(fmt.Sprint("/", page)) {
+					t.Errorf("the words of page %d are found in %q", page, urlsOf(found))
+				}
+			}
+			if found := n.find(searchNews + "lead&limit=5"); found.Total != len(texts) || len(found.Hits) != len(texts) || jobs.Load() < 4 {
+				t.Errorf("after %d jobs it counts %d, and lists %s", jobs.Load(), found.Total, urlsOf(found))
+			}
+			time.Sleep(time.Minute)
+		}
+	})
+}
