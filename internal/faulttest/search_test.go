@@ -129,7 +129,10 @@ func (n *newsroom) wantFound(target string, want map[string][]time.Time) bool {
 		if isComplete && (slices.ContainsFunc(times, h.First.After) || slices.ContainsFunc(times, h.Last.Before)) {
 			n.Fatalf("%s shows %+v, which has the captures %v", target, h, times)
 		}
-		if delete(want, key); !strings.HasPrefix(target, "/v1") {
+		if isComplete { // Otherwise a hit's dates may change between two parts of the answer, and both then have the hit.
+			delete(want, key)
+		}
+		if !strings.HasPrefix(target, "/v1") {
 			served := n.ask(&n.public, "GET "+strings.Replace(strings.TrimPrefix(h.Link, "://"), "/http", "id_/http", 1), "")
 			if !strings.HasSuffix(served.Body.String(), key[strings.LastIndex(key, " "):]) {
 				n.Fatalf("%+v replays as %d %.300s", h, served.Code, served.Body)
@@ -204,7 +207,11 @@ func (n *newsroom) searchAmongFaults(d *dice, steps int) {
 		case len(m.blocks) < 2:
 			var made struct{ ID string }
 			b := savedPage{url: o.url(pick(d, "/", "/court/", "/town/1")), at: time.Now().Add(-d.between(0, 3*time.Minute)).Truncate(second)}
-			n.call("POST /v1/blocks", fmt.Sprintf(`{"url": %q, "match": "prefix", "from": %q}`, b.url, b.at.UTC().Format(time.RFC3339)), &made)
+			from := b.at.UTC().Format(`"` + time.RFC3339 + `"`)
+			if d.chance(0.5) {
+				b.at, from = time.Time{}, "null"
+			}
+			n.call("POST /v1/blocks", fmt.Sprintf(`{"url": %q, "match": "prefix", "from": %s}`, b.url, from), &made)
 			m.blocks[made.ID] = b
 		default:
 			id := pick(d, slices.Sorted(maps.Keys(m.blocks))...)

@@ -241,7 +241,7 @@ func (p *part) candidates(ctx context.Context, r Request, matches []words.Match)
 		kind := p.cards.Kinds[m.Doc]
 		return kind == segment.Gone || r.typeName != "" && typeName(kind) != r.typeName || !p.site.has(m.Doc)
 	})
-	named, err := p.named(ctx, matches)
+	byBlocks, err := p.blockSights(ctx, matches)
 	if err != nil {
 		return nil, err
 	}
@@ -258,7 +258,9 @@ func (p *part) candidates(ctx context.Context, r Request, matches []words.Match)
 		*c = candidate{id: p.cards.IDs[m.Doc], score: m.Score, first: math.MaxInt64, version: m.Doc}
 		portions, millis := p.cards.Captures(m.Doc)
 		cost += time.Duration(len(portions)) * sightingCost
-		if named[m.Doc] || slices.ContainsFunc(portions, func(portion uint32) bool { return p.sights[portion] == words.Doubtful }) {
+		if byBlocks(m.Doc) == words.Hidden {
+			continue
+		} else if byBlocks(m.Doc) == words.Doubtful || slices.ContainsFunc(portions, func(portion uint32) bool { return p.sights[portion] == words.Doubtful }) {
 			doubts.Go(func() error {
 				return p.eachShown(asking, m.Doc, math.MinInt64, func(shown *collection.Capture) bool { note(c, shown.Time.UnixMilli()); return true })
 			})

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sort"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,7 +22,7 @@ type Viewer struct {
 	// Shows decides on a capture. It is called from several goroutines.
 	Shows collection.Filter
 	// ShowsCrawl decides on a capture of which it is told only the crawl. If it is true, Shows
-	// must be true of all that crawl's captures, but for those that Blocks names and those of odd portions.
+	// must be true of all that crawl's captures, but for those that Blocks doubts or hides, and those of odd portions.
 	ShowsCrawl collection.Filter
 	Blocks     *Blocks // nil if there are none
 }
@@ -32,18 +31,19 @@ type Viewer struct {
 type Blocks struct {
 	id    uint64
 	hosts []string
-	names func(url string) bool
+	sight func(url string) words.Sight
 }
 
 // mostHosts are looked up in a segment one by one. With more, every hit's URL is read.
 const mostHosts = 256
 
-// NewBlocks takes a test for URLs, and the starts of the keys, of the kind index.ByURL, beyond which that is never true.
-func NewBlocks(hosts []string, names func(url string) bool) *Blocks {
+// NewBlocks takes the starts of the keys, of the kind index.ByURL, beyond which no URL is blocked. Its function
+// says whether all captures of a URL are blocked, or some may be, or none is.
+func NewBlocks(hosts []string, sight func(url string) words.Sight) *Blocks {
 	if hosts = slices.Compact(slices.Sorted(slices.Values(hosts))); len(hosts) > mostHosts {
 		hosts = nil
 	}
-	return &Blocks{rand.Uint64(), hosts, names}
+	return &Blocks{rand.Uint64(), hosts, sight}
 }
 
 // A part is a segment as one search sees it.
@@ -141,16 +141,16 @@ func (p *part) eachShown(ctx context.Context, version int, from int64, see func(
 	return nil
 }
 
-// namedAtOnce is how many versions' URLs are compared with the blocks together.
-const namedAtOnce = 512
+// judgedAtOnce is how many versions' URLs are compared with the blocks together.
+const judgedAtOnce = 512
 
 type (
-	namedKey struct {
+	judgedKey struct {
 		segment string
 		blocks  uint64
 		first   int
 	}
-	nearBlocksKey namedKey
+	nearBlocksKey judgedKey
 )
 
 // spansNearBlocks returns the versions of the hosts that have blocks.
@@ -183,46 +183,44 @@ func (p *part) sightOf(version int) words.Sight {
 	return sight
 }
 
-// named returns those of some matches whose URLs a block names.
-func (p *part) named(ctx context.Context, matches []words.Match) (map[int]bool, error) {
-	var mu sync.Mutex
-	named, asked := map[int]bool{}, map[int]bool{}
+// blockSights returns what the blocks say of the URLs of some matches.
+func (p *part) blockSights(ctx context.Context, matches []words.Match) (func(version int) words.Sight, error) {
+	groups := make([][]words.Sight, p.Segment.Versions/judgedAtOnce+1)
 	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(parallelReads)
+	reads.SetLimit(4 * parallelReads)
+	last := -1
 	for _, m := range matches {
-		if first := m.Doc / namedAtOnce * namedAtOnce; p.nearBlocks.has(m.Doc) && !asked[first] {
-			asked[first] = true
-			reads.Go(func() error {
-				some, err := p.namedFrom(ctx, p.of.Viewer.Blocks, first)
-				mu.Lock()
-				defer mu.Unlock()
-				for _, version := range some {
-					named[version] = true
-				}
+		if group := m.Doc / judgedAtOnce; group != last && p.nearBlocks.has(m.Doc) {
+			last = group
+			reads.Go(func() (err error) {
+				groups[group], err = p.judgeURLs(ctx, group*judgedAtOnce)
 				return err
 			})
 		}
 	}
-	return named, reads.Wait()
+	return func(version int) words.Sight {
+		if group := groups[version/judgedAtOnce]; group != nil {
+			return group[version%judgedAtOnce]
+		}
+		return words.Shown
+	}, reads.Wait()
 }
 
-func (p *part) namedFrom(ctx context.Context, blocks *Blocks, first int) ([]int, error) {
-	key := namedKey{p.Name, blocks.id, first}
-	named, known := p.Cache.Get(key).([]int)
+// judgeURLs returns what the blocks say of a group of versions.
+func (p *part) judgeURLs(ctx context.Context, first int) ([]words.Sight, error) {
+	blocks := p.of.Viewer.Blocks
+	key := judgedKey{p.Name, blocks.id, first}
+	sights, known := p.Cache.Get(key).([]words.Sight)
 	if known {
-		return named, nil
+		return sights, nil
 	}
-	version := first
 	for v, err := range p.From(ctx, first) {
 		if err != nil {
 			return nil, err
-		} else if blocks.names(v.Url) {
-			named = append(named, version)
-		}
-		if version++; version == first+namedAtOnce {
+		} else if sights = append(sights, blocks.sight(v.Url)); len(sights) == judgedAtOnce {
 			break
 		}
 	}
-	p.Cache.Put(key, named, int64(200+8*cap(named)))
-	return named, p.of.pay(ctx, time.Duration(version-first)*captureCost)
+	p.Cache.Put(key, sights, int64(200+cap(sights)))
+	return sights, p.of.pay(ctx, time.Duration(len(sights))*captureCost)
 }

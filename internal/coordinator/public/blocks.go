@@ -12,6 +12,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl/urlwords"
 	"github.com/harborlight/fairshare/internal/search"
+	"github.com/harborlight/fairshare/internal/search/words"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -90,7 +91,7 @@ func newBlockList(blocks []*wire.Block) *blockList {
 	}
 	l.lengths = slices.Sorted(maps.Keys(lengths))
 	if len(blocks) > 0 {
-		l.forSearch = search.NewBlocks(hosts, l.names)
+		l.forSearch = search.NewBlocks(hosts, l.sightOf)
 	}
 	return l
 }
@@ -129,6 +130,15 @@ func (l *blockList) covers(url string, captured time.Time) bool {
 
 // names reports whether a normalised URL is blocked for any time.
 func (l *blockList) names(url string) bool { return l.hasRule(url, func(rule) bool { return true }) }
+
+// sightOf says whether a normalised URL is blocked for all times, for some, or for none.
+func (l *blockList) sightOf(url string) words.Sight {
+	sight := words.Shown
+	if l.hasRule(url, func(r rule) bool { sight = words.Doubtful; return r.Period == index.Period{} }) {
+		return words.Hidden
+	}
+	return sight
+}
 
 func (l *blockList) hasRule(url string, applies func(rule) bool) bool {
 	if len(l.source) == 0 {
