@@ -41,6 +41,7 @@ import (
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/web/fetch"
+	"github.com/harborlight/fairshare/internal/web/pdftext"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
@@ -62,7 +63,8 @@ type Parts struct {
 	Store         store.Store
 	LedgerStore   store.Store // for the ledger's copy; nil: Store
 	Network       rpc.Network
-	Dialer        *fetch.Dialer // to webhooks; it is used only if there are any
+	Dialer        *fetch.Dialer   // to webhooks; it is used only if there are any
+	PDFs          *pdftext.Reader // nil in simulations, whose PDFs have no text
 	Poller        *wait.Poller
 	MaxRunning    int   // zero: derived from the live slots
 	MaxWidth      int   // zero: gate.DefaultMaxWidth
@@ -130,7 +132,7 @@ func New(parts Parts) *Coordinator {
 	c.server = server.New(server.Config{
 		Ledger: c.ledger, CheckContact: c.ledger.CheckContact, Catalog: c.catalog, Store: downloads, Network: parts.Network,
 		Observer: c.observer, Exports: export.New(downloads), Poller: parts.Poller, Names: parts.Names, Secret: parts.Secret, Log: parts.Log,
-		OperatorToken: parts.OperatorToken, ReplayURL: parts.ReplayURL, Public: parts.Public, Dialer: parts.Dialer,
+		OperatorToken: parts.OperatorToken, ReplayURL: parts.ReplayURL, Public: parts.Public, Dialer: parts.Dialer, PDFs: parts.PDFs,
 	})
 	return c
 }

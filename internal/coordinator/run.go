@@ -27,6 +27,7 @@ import (
 	"github.com/harborlight/fairshare/internal/sys/strict"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/web/fetch"
+	"github.com/harborlight/fairshare/internal/web/pdftext"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
@@ -122,6 +123,8 @@ func Run(ctx context.Context, cfg Config) error {
 	apiListener, nodeListener, publicListener := listeners[0], listeners[1], listeners[2]
 	pool := rpc.NewPool(security)
 	defer pool.Close()
+	pdfs := pdftext.NewReader()
+	defer pdfs.Close()
 	var identity atomic.Pointer[string]
 	identity.Store(new(""))
 	var joined atomic.Pointer[member.Member] // set before the coordinator can lead
@@ -130,7 +133,7 @@ func Run(ctx context.Context, cfg Config) error {
 		Bootstrapping: func() backup.Bootstrapping { return joined.Load().Bootstrapping() }, LedgerStore: ledgerStore,
 		TriedOpening: func() { joined.Load().TriedOpening() },
 		Fixity:       fixity.Options{Period: cfg.FixityPeriod, Replica: replica},
-		Address:      address, Names: names(cfg), Store: objects, Network: pool, Poller: poller, MaxRunning: cfg.MaxRunning, MaxWidth: cfg.MaxWidth, WarmRate: cfg.WarmRate,
+		Address:      address, Names: names(cfg), Store: objects, Network: pool, Poller: poller, PDFs: pdfs, MaxRunning: cfg.MaxRunning, MaxWidth: cfg.MaxWidth, WarmRate: cfg.WarmRate,
 		ForgetRenderers: cfg.ForgetRenderers,
 		StoreCapacity:   cfg.StoreCapacity, Dialer: dialer, Upkeep: cfg.Upkeep, ReplayURL: cfg.ReplayURL, Public: origin, Secret: cfg.Secret, OldSecret: cfg.OldSecret,
 		OperatorToken: cfg.OperatorToken, Identity: func() string { return *identity.Load() }, Log: cfg.Log,

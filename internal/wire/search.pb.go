@@ -400,14 +400,15 @@ func (x *SearchJob) GetSkip() []int64 {
 
 // SearchWorkRequest asks the leader for a SearchJob, and waits a few seconds for one. It also says how the runner's last job ended.
 type SearchWorkRequest struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Lease   string                 `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
-	Runner  int32                  `protobuf:"varint,2,opt,name=runner,proto3" json:"runner,omitempty"`
-	CpuLoad float64                `protobuf:"fixed64,3,opt,name=cpu_load,json=cpuLoad,proto3" json:"cpu_load,omitempty"`
-	Made    *Segment               `protobuf:"bytes,4,opt,name=made,proto3" json:"made,omitempty"`
-	Failure string                 `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
-	Damaged string                 `protobuf:"bytes,6,opt,name=damaged,proto3" json:"damaged,omitempty"`  // the segment that caused the failure
-	Leaving bool                   `protobuf:"varint,7,opt,name=leaving,proto3" json:"leaving,omitempty"` // it wants no further job
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Lease    string                 `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	Runner   int32                  `protobuf:"varint,2,opt,name=runner,proto3" json:"runner,omitempty"`
+	CpuLoad  float64                `protobuf:"fixed64,3,opt,name=cpu_load,json=cpuLoad,proto3" json:"cpu_load,omitempty"`
+	Made     *Segment               `protobuf:"bytes,4,opt,name=made,proto3" json:"made,omitempty"`
+	Failure  string                 `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
+	Damaged  string                 `protobuf:"bytes,6,opt,name=damaged,proto3" json:"damaged,omitempty"`                    // the segment that caused the failure
+	FailedAt int64                  `protobuf:"varint,9,opt,name=failed_at,json=failedAt,proto3" json:"failed_at,omitempty"` // the offset of the page that may have caused it, if any
+	Leaving  bool                   `protobuf:"varint,7,opt,name=leaving,proto3" json:"leaving,omitempty"`                   // it wants no further job
 	// If set, the job goes on, and the call returns at once. It is the offset of the page that a careful job reads next, or -1 after the last.
 	Reading       *int64 `protobuf:"varint,8,opt,name=reading,proto3,oneof" json:"reading,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -484,6 +485,13 @@ func (x *SearchWorkRequest) GetDamaged() string {
 		return x.Damaged
 	}
 	return ""
+}
+
+func (x *SearchWorkRequest) GetFailedAt() int64 {
+	if x != nil {
+		return x.FailedAt
+	}
+	return 0
 }
 
 func (x *SearchWorkRequest) GetLeaving() bool {
@@ -636,14 +644,15 @@ const file_search_proto_rawDesc = "" +
 	"\x04skip\x18\a \x03(\x03R\x04skip\x1aI\n" +
 	"\x05Input\x12,\n" +
 	"\asegment\x18\x01 \x01(\v2\x12.fairshare.SegmentR\asegment\x12\x12\n" +
-	"\x04dead\x18\x02 \x03(\x05R\x04dead\"\xfd\x01\n" +
+	"\x04dead\x18\x02 \x03(\x05R\x04dead\"\x9a\x02\n" +
 	"\x11SearchWorkRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12\x16\n" +
 	"\x06runner\x18\x02 \x01(\x05R\x06runner\x12\x19\n" +
 	"\bcpu_load\x18\x03 \x01(\x01R\acpuLoad\x12&\n" +
 	"\x04made\x18\x04 \x01(\v2\x12.fairshare.SegmentR\x04made\x12\x18\n" +
 	"\afailure\x18\x05 \x01(\tR\afailure\x12\x18\n" +
-	"\adamaged\x18\x06 \x01(\tR\adamaged\x12\x18\n" +
+	"\adamaged\x18\x06 \x01(\tR\adamaged\x12\x1b\n" +
+	"\tfailed_at\x18\t \x01(\x03R\bfailedAt\x12\x18\n" +
 	"\aleaving\x18\a \x01(\bR\aleaving\x12\x1d\n" +
 	"\areading\x18\b \x01(\x03H\x00R\areading\x88\x01\x01B\n" +
 	"\n" +

@@ -39,6 +39,9 @@ type Text struct {
 	Of        func(response io.Reader) string
 	Title     func(url string, response io.Reader) string // for an imported revisit
 	Originals func(crawl string) archive.Source           // of revisits
+	// PDF, unless it is nil, takes the place of Of for the entries of which PDFBytes says how much to read. It waits for another process.
+	PDF      func(ctx context.Context, response io.Reader) (string, error)
+	PDFBytes func(*index.Entry) int64
 	// Known, unless it is nil, returns what Of would find for one of a crawl's entries, if that has been stored.
 	Known func(ctx context.Context, crawl string, e *index.Entry) (text string, known bool)
 }
@@ -135,7 +138,8 @@ func (p *pageReader) stream(j job, c *chunk, rows []index.Row, send func() bool)
 		if known[i] != nil {
 			heldBytes += len(*known[i])
 		}
-		if !hasText(&e) || known[i] != nil {
+		limit, _ := j.crawl.Text.limitOf(&e)
+		if limit == 0 || known[i] != nil {
 			continue
 		}
 		places, err := j.placesOf(id, e)
@@ -143,11 +147,11 @@ func (p *pageReader) stream(j job, c *chunk, rows []index.Row, send func() bool)
 			return errors.Join(err, reads.Wait())
 		}
 		for n, place := range places {
-			heldBytes += int(min(place.Length, maxPageRecord))
+			heldBytes += int(min(place.Length, limit))
 			if err := held.set(heldBytes); err != nil {
 				return errors.Join(err, reads.Wait())
 			}
-			records[i][n] = make([]byte, min(place.Length, maxPageRecord))
+			records[i][n] = make([]byte, min(place.Length, limit))
 			reads.Go(func() error { return p.records.Read(records[i][n], place, 0) })
 		}
 	}
@@ -164,11 +168,18 @@ func (p *pageReader) stream(j job, c *chunk, rows []index.Row, send func() bool)
 				return err
 			}
 		}
+		if _, isPDF := j.crawl.Text.limitOf(&e); isPDF && records[i][0] != nil {
+			text, err := j.crawl.Text.PDF(j.ctx, responseIn(records[i][0], records[i][1]))
+			if err != nil {
+				return err
+			}
+			known[i], records[i] = &text, [2][]byte{}
+		}
 		c.data = append(openPage(c.data, &e, true), `, "text": "`...)
 		for text := *cmp.Or(known[i], new(string)); text != "" || records[i][0] != nil; {
 			err := j.compute(func() {
 				if own, original := records[i][0], records[i][1]; own != nil {
-					text, records[i] = j.textOf(own, original), [2][]byte{}
+					text, records[i] = j.crawl.Text.Of(responseIn(own, original)), [2][]byte{}
 				}
 				c.data, text = appendPiece(c.data, text)
 			})
@@ -181,8 +192,16 @@ func (p *pageReader) stream(j job, c *chunk, rows []index.Row, send func() bool)
 	return nil
 }
 
-func hasText(e *index.Entry) bool {
-	return e.IsPage() && (e.MIME == "" || e.IsHTML() || strings.HasPrefix(strings.ToLower(e.MIME), "text/"))
+// limitOf returns how much of an entry's records is read for its text, which is nothing if it has none.
+func (t *Text) limitOf(e *index.Entry) (bytes int64, isPDF bool) {
+	switch {
+	case !e.IsPage():
+	case t.PDF != nil && t.PDFBytes(e) > 0:
+		return t.PDFBytes(e), true
+	case e.MIME == "" || e.IsHTML() || strings.HasPrefix(strings.ToLower(e.MIME), "text/"):
+		return maxPageRecord, false
+	}
+	return 0, false
 }
 
 // knownTexts returns the stored texts of some rows' pages, and nil for the others. An imported revisit's depends on the other imports.
@@ -190,7 +209,8 @@ func (j job) knownTexts(rows []index.Row) []*string {
 	texts := make([]*string, len(rows))
 	var lookups sync.WaitGroup
 	for i, row := range rows {
-		if id, e := j.unshift(index.Decode(row.Value)); j.crawl.Text.Known != nil && hasText(&e) && e.Kind != index.KindRevisit {
+		id, e := j.unshift(index.Decode(row.Value))
+		if limit, _ := j.crawl.Text.limitOf(&e); j.crawl.Text.Known != nil && limit > 0 && e.Kind != index.KindRevisit {
 			lookups.Go(func() {
 				if text, known := j.crawl.Text.Known(j.ctx, id, &e); known {
 					texts[i] = &text
@@ -216,21 +236,22 @@ func (j job) placesOf(crawl string, e index.Entry) ([]index.Place, error) {
 
 func (j job) titleOf(url string, record []byte) string {
 	response, err := warc.Block(bytes.NewReader(record))
-	if err != nil { // as in textOf
+	if err != nil { // as in responseIn
 		return ""
 	}
 	return j.crawl.Text.Title(url, response)
 }
 
-func (j job) textOf(record, original []byte) string {
+// responseIn returns an empty one if a record's header alone is larger than what was read. Its bytes have passed their checksums.
+func responseIn(record, original []byte) io.Reader {
 	response, err := warc.Block(bytes.NewReader(record))
 	if original != nil {
 		response, err = warc.Revisited(bytes.NewReader(record), bytes.NewReader(original))
 	}
-	if err != nil { // Its bytes have passed their checksums, so its header alone is larger than what was read.
-		return ""
+	if err != nil {
+		return strings.NewReader("")
 	}
-	return j.crawl.Text.Of(response)
+	return response
 }
 
 // appendPiece appends the beginning of a text as JSON has it between quotes, and returns the rest.

@@ -174,7 +174,7 @@ func (d *Dispatcher) finish(term context.Context, t *task, report *wire.SearchWo
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if err != nil && term.Err() == nil {
-		pause := t.agenda.noteFailure(t)
+		pause := t.agenda.noteFailure(t, report.FailedAt)
 		d.cfg.Log.Info("cannot index a collection for search for now", "tenant", t.Tenant, "collection", t.agenda.collection.Name, "crawl", t.Portion.GetCrawl(), "after", pause, "error", err)
 	} else if made != nil {
 		t.agenda.noteSuccess(t)

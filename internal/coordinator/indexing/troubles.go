@@ -13,26 +13,31 @@ const (
 	firstPause, longestPause = time.Second, time.Hour
 	deathWeight              = 2
 	longestPauseAfterDeath   = 24 * time.Hour
+	// A page is skipped once it has been in hand at so many failures.
+	skipBlame = 3
 )
 
 // troubles are what has gone wrong with the jobs of one collection: by crawl, and for merges under "".
 //
 // Most workers that die during a job die of something else, but a page may have killed it. So that portion is read again
 // carefully: page by page, and each announced to the leader first. A page during which two more workers die is skipped.
+// So is a PDF during which the process that reads PDFs has ended three times. Other tenants' PDFs can end that process too.
 type troubles map[string]*trouble
 
 type trouble struct {
 	failures int // in a row
 	until    time.Time
 
-	doubted        []*wire.Portion // during which a worker has died
-	suspects, skip []int64         // the offsets of pages during which one has, and two
+	doubted  []*wire.Portion // during which a worker has died
+	blame    map[int64]int   // by the offsets of pages
+	skip     []int64         // those that have skipBlame
+	isDeadly bool            // one of those has killed workers
 }
 
 func (all troubles) of(t *task) *trouble {
 	crawl := t.Portion.GetCrawl()
 	if all[crawl] == nil {
-		all[crawl] = new(trouble)
+		all[crawl] = &trouble{blame: map[int64]int{}}
 	}
 	return all[crawl]
 }
@@ -44,9 +49,21 @@ func (all troubles) restsUntil(crawl string) time.Time {
 	return time.Time{}
 }
 
-// noteFailure returns for how long the work rests.
-func (all troubles) noteFailure(t *task) time.Duration {
+// accuse reports whether the page at an offset is skipped from now on.
+func (t *trouble) accuse(offset int64, weight int) bool {
+	if t.blame[offset] += weight; t.blame[offset] < skipBlame {
+		return false
+	}
+	t.skip = append(t.skip, offset)
+	return true
+}
+
+// noteFailure returns for how long the work rests. The offset is that of the page in hand, or zero.
+func (all troubles) noteFailure(t *task, offset int64) time.Duration {
 	known := all.of(t)
+	if offset > 0 && known.accuse(offset, 1) && !known.isDeadly {
+		known.failures = 0
+	}
 	pause := wait.Backoff(known.failures, firstPause, longestPause)
 	known.failures, known.until = known.failures+1, time.Now().Add(pause)
 	return pause
@@ -56,7 +73,7 @@ func (all troubles) noteFailure(t *task) time.Duration {
 func (all troubles) noteSuccess(t *task) {
 	if known := all[t.Portion.GetCrawl()]; known != nil && len(known.doubted) == 0 {
 		delete(all, t.Portion.GetCrawl())
-	} else if known != nil && len(known.skip) == 0 {
+	} else if known != nil && !known.isDeadly {
 		known.failures = 0
 	}
 }
@@ -67,11 +84,8 @@ func (all troubles) noteDeath(t *task) {
 	case t.Portion != nil && !t.Careful:
 		known.doubted = append(known.doubted, t.Portion)
 		return
-	case t.reading < 0:
-	case slices.Contains(known.suspects, t.reading):
-		known.skip = append(known.skip, t.reading)
-	default:
-		known.suspects = append(known.suspects, t.reading)
+	case t.reading >= 0 && known.accuse(t.reading, deathWeight):
+		known.isDeadly = true
 	}
 	known.until = time.Now().Add(wait.Backoff(known.failures, firstPause, longestPauseAfterDeath))
 	known.failures += deathWeight
@@ -84,5 +98,5 @@ func (all troubles) precautions(p *wire.Portion) (careful bool, skip []int64) {
 		return false, nil
 	}
 	overlaps := func(doubted *wire.Portion) bool { return doubted.From < p.Until && p.From < doubted.Until }
-	return len(known.skip) > 0 || slices.ContainsFunc(known.doubted, overlaps), slices.Clone(known.skip)
+	return known.isDeadly || slices.ContainsFunc(known.doubted, overlaps), slices.Clone(known.skip)
 }

@@ -35,6 +35,7 @@ import (
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/web/fetch"
+	"github.com/harborlight/fairshare/internal/web/pdftext"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
@@ -50,6 +51,7 @@ type Config struct {
 	Dialer   *fetch.Dialer // to webhooks
 	Observer *monitor.Observer
 	Exports  *export.Exporter
+	PDFs     *pdftext.Reader // or nil
 	Poller   *wait.Poller
 	Names    map[string]string // of the coordinators, by their address for other nodes
 	Secret   string            // the cluster's, which signs links
@@ -88,7 +90,7 @@ func New(cfg Config) *Server {
 		Public: cfg.Public, ReplayURL: cfg.ReplayURL, Problems: problems,
 	})
 	s.Reading = reading.New(reading.Config{
-		Ledger: cfg.Ledger, Catalog: cfg.Catalog, Store: cfg.Store, Exports: cfg.Exports, Log: cfg.Log,
+		Ledger: cfg.Ledger, Catalog: cfg.Catalog, Store: cfg.Store, Exports: cfg.Exports, PDFs: cfg.PDFs, Log: cfg.Log,
 		Owned: finder, Links: links, Limiters: limiters, Problems: problems,
 	})
 	s.Crawls = crawls.New(crawls.Config{

@@ -227,11 +227,21 @@ func (k *making) readPDF(ctx context.Context, e index.Entry, record, original []
 		page, err = k.PDF(ctx, response)
 		return page.Text
 	})
-	if e.Title = cmp.Or(page.Title, e.Title); err == nil {
-		k.Compute(func(func()) { k.add(e, PDF, text, source) })
+	if err != nil {
+		return &PageError{e.Offset, err}
 	}
-	return err
+	e.Title = cmp.Or(page.Title, e.Title)
+	k.Compute(func(func()) { k.add(e, PDF, text, source) })
+	return nil
 }
+
+// A PageError is that of a job which may succeed if it skips the page at an offset.
+type PageError struct {
+	Offset int64
+	Cause  error
+}
+
+func (p *PageError) Error() string { return fmt.Sprintf("the page at %d: %v", p.Offset, p.Cause) }
 
 // extract finds nothing in a page that makes the search for it panic, so that the page costs only its own words.
 func extract(record, original []byte, find func(response io.Reader) string) (found string) {

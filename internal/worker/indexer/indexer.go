@@ -83,6 +83,9 @@ func (r runner) run(ctx context.Context) {
 			report.Failure, report.Damaged = wire.ErrorText(err), damaged.Name
 		} else if err != nil {
 			report.Failure = wire.ErrorText(err)
+			if page, ok := errors.AsType[*segment.PageError](err); ok {
+				report.FailedAt = page.Offset
+			}
 			wait.Sleep(ctx, failureRest)
 		}
 	}

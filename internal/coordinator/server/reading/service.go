@@ -11,6 +11,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/server/owned"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/web/pdftext"
 )
 
 // Config is all that a Service needs.
@@ -19,6 +20,7 @@ type Config struct {
 	Catalog catalog.Catalog
 	Store   store.Store
 	Exports *export.Exporter
+	PDFs    *pdftext.Reader // or nil
 	Log     *slog.Logger
 
 	Owned    owned.Finder
