@@ -28,4 +28,11 @@ trailer<</Root 1 0 R/Info 5 0 R>>
 	search := func() reply { return u.call(200, "GET", "/v1/collections/council/search?q=levee&type=pdf", "") }
 	eventuallyWithin(t, 2*time.Minute, "the crawl is indexed", func() bool { return search().text("total") != "0" })
 	search().has(t, "total", 1, "hits.0.title", "Minutes of May", "hits.0.snippet", "The levee failed")
+
+	for _, collection := range []string{"", "council"} { // The coordinator reads the one PDF, and the index has the other.
+		alone := u.submit("http://council.test/may.pdf", `"collection": "`+collection+`"`, hasty)
+		alone.until("finished")
+		eventuallyWithin(t, 2*time.Minute, "the crawl is indexed", func() bool { return search().text("unindexed_crawls") == "0" })
+		u.poll("/v1/crawls/"+alone.id+"/text").has(t, "text", "The levee failed")
+	}
 }
