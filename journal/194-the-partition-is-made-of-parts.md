@@ -40,6 +40,8 @@ The first plan had nine parts. It got four more, since `hosts` would have had 64
 
 `internal/lint` keeps the first two, and limits the methods of each type, embedded ones included.
 
+Eight of a request's details are only set or absent. They became the type `crawl.Flag`, so none can be given a text or compared with one. The others are still strings under a typed number, which is also how they are stored.
+
 ## What it costs
 `go test ./internal/partition -run '^$' -bench Holder -benchtime 10x -cpu 1` crawls 5,000 pages. Old and new ran in turn on a busy machine.
 
