@@ -15,7 +15,7 @@ func (s *Scope) SignsOut(url []byte, label func() []byte) bool {
 // DetailsByLabel returns those that a link has because of its label.
 func DetailsByLabel(url []byte, label func() []byte) (details Details) {
 	if urlwords.MayNameVote(url) && urlwords.LabelNamesRecord(url, label()) {
-		return details.With(NoAction, "1")
+		return details.WithFlag(NoAction)
 	}
 	return ""
 }
@@ -35,7 +35,7 @@ func (s *Scope) isAction(from Entry, link Link) bool {
 	}
 	// A picture can act in the user's name too, but one that is only named so must not be lost.
 	rule := urlwords.ActionRule{SignedIn: s.actions.SignedIn && !from.embeds(hop)}
-	rule.Records = !s.actions.SignedIn && (link.Details.Get(NoAction) != "" || hop == HopRedirect && from.Details.Get(NoAction) != "")
+	rule.Records = !s.actions.SignedIn && (link.Details.Has(NoAction) || hop == HopRedirect && from.Details.Has(NoAction))
 	return rule.Matches(url) && !s.matcher.Match(s.include, url)
 }
 
@@ -58,7 +58,7 @@ func (s *Scope) ForOneVisitor() *Scope {
 // DetailsOfTranslation returns those of a link that a page names with hreflang.
 func (s *Scope) DetailsOfTranslation() (details Details) {
 	if s.oneVisitor {
-		return details.With(Translation, "1")
+		return details.WithFlag(Translation)
 	}
 	return ""
 }
@@ -70,7 +70,7 @@ func (s *Scope) isSwitch(from Entry, link Link) bool {
 	} else if !s.oneVisitor || link.Hop != HopLink || string(link.URL) == from.URL {
 		return false
 	}
-	return (link.Details.Get(Translation) != "" || s.oneUser && (urlwords.IsSwitch(string(link.URL), from.URL) || urlwords.GivesConsent(string(link.URL)))) && !s.matcher.Match(s.include, link.URL)
+	return (link.Details.Has(Translation) || s.oneUser && (urlwords.IsSwitch(string(link.URL), from.URL) || urlwords.GivesConsent(string(link.URL)))) && !s.matcher.Match(s.include, link.URL)
 }
 
 // IsOwnSwitch reports whether a frame or a redirect is left out because it leads to a switch at its own host.

@@ -83,7 +83,7 @@ func (e Entry) InCharset(charset string) Entry {
 }
 
 // IsScout reports whether e is a link that goes ahead of the others.
-func (e Entry) IsScout() bool { return e.Details.Get(Scout) != "" }
+func (e Entry) IsScout() bool { return e.Details.Has(Scout) }
 
 // IsSeed reports whether e is a seed, or was reached from one by redirects alone.
 func (e Entry) IsSeed() bool { return strings.TrimRight(e.Path, "R") == "" }

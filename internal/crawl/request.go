@@ -37,32 +37,39 @@ const (
 	Trail         Detail = 6  // how much was new on the pages that led here: see package novelty
 	SchemeGuessed Detail = 7  // set in a seed that was a bare name
 	WasCheck      Detail = 8  // the URL has left the frontier unsaved, as a check of cookies. It needs another key to return as a page
-	Forbidden     Detail = 9  // robots.txt forbids the link, and it has another key. Only format 7 set this
 	SavedBody     Detail = 10 // in place of the Body of a POST that is only read again: its digest, a space, and what an index keeps of it
 	PutOff        Detail = 20 // how often the request has left the frontier unsaved, to come back later. Each time it has another key
 	Spared        Detail = 21 // likewise, if it is counted anew: an embed whose link was dropped, or a seed that was added again
 	InnerCookies  Detail = 22 // whether there are cookies of other pages than the seed, and whether they are sent
-	NoSignOn      Detail = 40 // it answered its user with what may be an account, and so is neither a sign-on service nor a file
 	OpenToAll     Detail = 72 // its site lets the script read only what a stranger gets, so it goes without the session's cookies. It has the user's status, or signin.NotOpen
 	WayToIDs      Detail = 70 // the URLs to which its visitor has yet to walk, to get ids of its own
 	OwnIDs        Detail = 71 // the ids that it has got there, or from its page: see cookies.Own
-	Repeated      Detail = 69 // it is only to show whether its redirect comes again, so its answer is not saved
-	Translation   Detail = 43 // an hreflang has named it, in a crawl that is a single visitor
 	MD5s          Detail = 79 // the hashes of those that an earlier answer has shown: see package novelty
 	OldCookies    Detail = 59 // which of the old crawl's cookies a retry sends, after a first request has shown that
 	WayOut        Detail = 55 // see waysout.go
-	NoAction      Detail = 56 // its URL is named like an action, but its label is that of a record
 	Trial         Detail = 23 // by which protocol it is to be made, since the other seems to be refused
 	EndedAt       Detail = 24 // the sizes of earlier bodies that may have been cut short
 	HeldHeaders   Detail = 25 // become the ScriptHeaders if the site gives no page without them
-	Scout         Detail = 26 // it goes ahead of its host's other links: see package novelty
-	Due           Detail = 65 // likewise, as a link to a file that has waited its turn once: see package frontier
 	Apart         Detail = 84 // its ScriptHeaders may get another answer than a visitor would. It has another key than a link to its URL
 	Agrees        Detail = 86 // it lies BehindNotice, at the URL by which a visitor agrees. The cookies of its redirects are that consent
 	SavedIn       Detail = 95 // the crawl from which a retry reads it, in place of asking for it. It has another key. See package retried
 	SurveyFrom    Detail = 96 // it is no request, but stands for that crawl's pages from this offset on
-	Followed      Detail = 97 // that crawl has followed all of its links that it wanted
 	Skipped       Detail = 98 // a segment of a film that was put off, after so many others of its track
+)
+
+// A Flag is a field of a request that is either set or absent. Flags and Details share their numbers, and none may change.
+type Flag Detail
+
+// The flags of a request.
+const (
+	Forbidden   Flag = 9  // robots.txt forbids the link, and it has another key. Only format 7 set this
+	NoSignOn    Flag = 40 // it answered its user with what may be an account, and so is neither a sign-on service nor a file
+	Repeated    Flag = 69 // it is only to show whether its redirect comes again, so its answer is not saved
+	Translation Flag = 43 // an hreflang has named it, in a crawl that is a single visitor
+	NoAction    Flag = 56 // its URL is named like an action, but its label is that of a record
+	Scout       Flag = 26 // it goes ahead of its host's other links: see package novelty
+	Due         Flag = 65 // likewise, as a link to a file that has waited its turn once: see package frontier
+	Followed    Flag = 97 // that crawl has followed all of its links that it wanted
 )
 
 // Details are the optional fields of a request. They are kept as they are stored and sent, each as its number, its
@@ -87,6 +94,15 @@ func (d Details) With(field Detail, value string) Details {
 	head := binary.AppendUvarint([]byte{byte(field)}, uint64(len(value)))
 	return before + Details(head) + Details(value) + after
 }
+
+// Has reports whether a flag is set.
+func (d Details) Has(flag Flag) bool { return d.Get(Detail(flag)) != "" }
+
+// WithFlag returns the details with a flag set.
+func (d Details) WithFlag(flag Flag) Details { return d.With(Detail(flag), "1") }
+
+// WithoutFlag returns the details with a flag removed.
+func (d Details) WithoutFlag(flag Flag) Details { return d.With(Detail(flag), "") }
 
 // WithJudgement returns the details with those that Scope.Admit has given a link.
 func (d Details) WithJudgement(admitted Details) Details {
@@ -115,7 +131,7 @@ func (d Details) split(field Detail) (before Details, value string, after Detail
 }
 
 func (d Details) isPlain() bool {
-	return d == "" || d.Get(Method) == "" && d.Get(WasCheck) == "" && d.Get(Forbidden) == "" && d.Get(PutOff) == "" && d.Get(Spared) == "" && d.Get(Apart) == "" && d.Get(SavedIn) == ""
+	return d == "" || d.Get(Method) == "" && d.Get(WasCheck) == "" && !d.Has(Forbidden) && d.Get(PutOff) == "" && d.Get(Spared) == "" && d.Get(Apart) == "" && d.Get(SavedIn) == ""
 }
 
 // appendIdentity turns a URL into the key of a request that is not plain.

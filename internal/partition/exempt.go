@@ -21,4 +21,4 @@ func (p *budget) exemptAsEmbed(e crawl.Entry) {
 }
 
 // wasForbidden is true of a link that format 7 has queued beside an embed of its URL. It must not be fetched whatever the rules have become.
-func wasForbidden(t *task) bool { return t.item.Details.Get(crawl.Forbidden) != "" }
+func wasForbidden(t *task) bool { return t.item.Details.Has(crawl.Forbidden) }

@@ -37,7 +37,7 @@ func (p *chains) askAfterRedirect(now time.Time, t *task, r *heldRedirect) bool 
 	if p.jars.nextCookies(now, t, redirect.Target) == "" {
 		return false
 	}
-	t.firstAnswer, t.item.Details = r, t.item.Details.With(crawl.Repeated, "1")
+	t.firstAnswer, t.item.Details = r, t.item.Details.WithFlag(crawl.Repeated)
 	p.queue.putBack(t)
 	return true
 }

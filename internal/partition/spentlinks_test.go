@@ -29,8 +29,8 @@ func TestOnlyARedirectThatComesAgainIsARefusal(t *testing.T) {
 				return &wire.Result{Status: 200}
 			case len(task.Cookie) > 0:
 				return b.redirecting(task, c.withID)
-			case details.Get(crawl.Repeated) != "":
-				return &wire.Result{Outcome: wire.Outcome_ASK_AGAIN, Details: []byte(details.With(crawl.Repeated, "")), Redirect: &wire.Redirect{Target: c.again}}
+			case details.Has(crawl.Repeated):
+				return &wire.Result{Outcome: wire.Outcome_ASK_AGAIN, Details: []byte(details.WithoutFlag(crawl.Repeated)), Redirect: &wire.Redirect{Target: c.again}}
 			}
 			return b.redirecting(task, first)
 		}

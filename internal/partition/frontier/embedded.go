@@ -112,7 +112,7 @@ func (f *Frontier) redeem(item Item) bool {
 		return false
 	}
 	e := nextKey(item.Entry, false)
-	e.Details = e.Details.With(crawl.Due, "1")
+	e.Details = e.Details.WithFlag(crawl.Due)
 	f.addOwn(toFollow, e)
 	f.done(item)
 	return true

@@ -35,7 +35,7 @@ func laneOf(item *Item) laneID {
 	case item.Again != 0:
 	case strings.HasSuffix(item.Path, string(crawl.HopEmbed)):
 		return embedLane
-	case strings.HasSuffix(item.Path, string(crawl.HopRedirect)), item.IsScout(), item.Expires(), item.Details.Get(crawl.Due) != "":
+	case strings.HasSuffix(item.Path, string(crawl.HopRedirect)), item.IsScout(), item.Expires(), item.Details.Has(crawl.Due):
 		return targetLane
 	}
 	return linkLane

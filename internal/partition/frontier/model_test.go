@@ -207,7 +207,7 @@ func (m *machine) addSeed() {
 // takeRescued has the sieve rescue some URLs, or none.
 func (m *machine) takeRescued(room int) {
 	for _, item := range m.Rescued(room) {
-		if m.isTaken[item.URL] || !goesEarly(item.Entry) && item.Details.Get(crawl.Due) == "" {
+		if m.isTaken[item.URL] || !goesEarly(item.Entry) && !item.Details.Has(crawl.Due) {
 			m.t.Fatalf("%+v was rescued", item.Entry)
 		}
 		m.taken, m.isTaken[item.URL] = append(m.taken, item), true

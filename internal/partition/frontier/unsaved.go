@@ -99,7 +99,7 @@ func keyNumber(e crawl.Entry) int {
 }
 
 func underKey(e crawl.Entry, n int, countsAnew bool) crawl.Entry {
-	if e.Details = e.Details.With(crawl.PutOff, "").With(crawl.Due, ""); !strings.HasPrefix(e.Details.Get(crawl.Spared), fetchedAgain) {
+	if e.Details = e.Details.With(crawl.PutOff, "").WithoutFlag(crawl.Due); !strings.HasPrefix(e.Details.Get(crawl.Spared), fetchedAgain) {
 		e.Details = e.Details.With(crawl.Spared, "")
 	}
 	switch {

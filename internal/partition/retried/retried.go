@@ -45,7 +45,7 @@ func Judge(retry *crawl.Retry, from crawl.Entry, link crawl.Link, find Find) (_ 
 		}
 	}
 	link.Details = link.Details.With(crawl.SavedIn, savedIn)
-	return link, savedIn != "" || wentWrong || from.Details.Get(crawl.Followed) == ""
+	return link, savedIn != "" || wentWrong || !from.Details.Has(crawl.Followed)
 }
 
 // Passing returns the entry from which to judge the links of a page that a crawl has saved. Unless max_depth
@@ -53,7 +53,7 @@ func Judge(retry *crawl.Retry, from crawl.Entry, link crawl.Link, find Find) (_ 
 func Passing(retry *crawl.Retry, page crawl.Entry, savedIn string, saved *index.Entry) crawl.Entry {
 	page.Details = page.Details.With(crawl.SavedIn, savedIn)
 	if !retry.WasCutShort() || !retry.IsShorterWay(page.Depth, savedIn, saved.Way()) {
-		page.Details = page.Details.With(crawl.Followed, "1")
+		page.Details = page.Details.WithFlag(crawl.Followed)
 	}
 	return page
 }

@@ -119,7 +119,7 @@ func withScout(links crawl.Links, folder string) (crawl.Links, bool) {
 	var marked crawl.LinksBuilder
 	for link := range links.Each() {
 		if string(link.URL) == url {
-			link.Details = link.Details.With(crawl.Scout, "1")
+			link.Details = link.Details.WithFlag(crawl.Scout)
 		}
 		marked.AddLink(link)
 	}

@@ -75,7 +75,7 @@ func TestAHostGetsItsOwnCookieOnlyOnTheWaysThatItsUserMeant(t *testing.T) {
 		if got != c.want {
 			t.Errorf("%+v: %s", c, got)
 		}
-		if e.Details = e.Details.With(crawl.NoSignOn, "1"); got != always && strings.Contains(ask(hostsSession(), e, nil).Cookie, "own=") {
+		if e.Details = e.Details.WithFlag(crawl.NoSignOn); got != always && strings.Contains(ask(hostsSession(), e, nil).Cookie, "own=") {
 			t.Errorf("%+v: it gets the cookie when it is asked again", c)
 		}
 	}

@@ -105,7 +105,7 @@ func TestAPageThatShowsNothingIsAskedForAgainOnlyIfItLackedItsSeedsSession(t *te
 func TestTheAnswerToARepeatedRequestIsNeverSaved(t *testing.T) {
 	for status, want := range map[int]string{http.StatusOK: "", http.StatusGone: "", http.StatusFound: "http://a.test/doc"} {
 		withRig(t, ample(t), func(w http.ResponseWriter, r *http.Request) { http.Redirect(w, r, "/doc", status) }, func(t *testing.T, r *rig) {
-			c, repeated := r.crawl("c"), crawl.Details("").With(crawl.Repeated, "1")
+			c, repeated := r.crawl("c"), crawl.Details("").WithFlag(crawl.Repeated)
 			c.Start(t.Context(), &wire.Visit{Id: 1, Tasks: []*wire.Task{{Id: 2, Url: "http://a.test/get", Via: "http://a.test/", Path: "L", Details: []byte(repeated)}}}, c.terms)
 			pages, _ := c.finish()
 			if got := pages[0].Result; got.Outcome != wire.Outcome_ASK_AGAIN || got.Redirect.GetTarget() != want || len(got.Details) > 0 {

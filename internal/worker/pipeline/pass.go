@@ -77,7 +77,7 @@ func (r *rereader) wayToRobots(page crawl.Entry) crawl.Links {
 	var link crawl.LinksBuilder
 	link.Add([]byte(url), crawl.HopRedirect)
 	found := capture.Found{Links: link.Links()}
-	page.Details = page.Details.With(crawl.Followed, "1")
+	page.Details = page.Details.WithFlag(crawl.Followed)
 	r.dropRetried(&found, page, r.terms)
 	return found.Links
 }
