@@ -36,6 +36,8 @@ const (
 
 // A cluster is everything that one seed runs.
 type cluster struct {
+	browsed browsedPages
+
 	t     *testing.T
 	ctx   context.Context // ends with the run
 	tasks sync.WaitGroup

@@ -7,6 +7,8 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,8 +23,25 @@ import (
 
 // A simulatedBrowser runs the pages of scripted sites, since Chromium cannot run on this clock. A page
 // requests its leaves one after another, each in answer to the last, and only then shows its links.
-// So a round that is lost, or that comes too early and is not repeated, loses pages for good.
-type simulatedBrowser struct{ c *cluster }
+// So a load that is lost, or that goes on too early and is not repeated, loses pages for good.
+type simulatedBrowser struct {
+	c     *cluster
+	pages *browsedPages
+}
+
+// browsedPages counts what a cluster's browsers do.
+type browsedPages struct {
+	loads, waits, waiting atomic.Int64
+	urls                  sync.Map
+	memoryBytes           atomic.Int64 // that each keeps while it waits
+}
+
+func (b simulatedBrowser) wait(page browser.Page, soFar browser.Result) error {
+	b.pages.waits.Add(1)
+	b.pages.waiting.Add(1)
+	defer b.pages.waiting.Add(-1)
+	return page.Wait(browser.Wait{Result: soFar, MemoryBytes: b.pages.memoryBytes.Load()})
+}
 
 func (simulatedBrowser) Close() {}
 
@@ -42,6 +61,8 @@ func (b simulatedBrowser) Render(ctx context.Context, page browser.Page, saved b
 	if !strings.Contains(text, "<script>") { // It is the empty page of a control.
 		return result, nil
 	}
+	b.pages.loads.Add(1)
+	b.pages.urls.Store(page.Crawl+page.URL, true)
 	var index, n int
 	if _, err := fmt.Sscanf(text[strings.Index(text, "<script>"):], "<script>show(%d, %d)", &index, &n); err != nil {
 		return result, err
@@ -53,16 +74,24 @@ func (b simulatedBrowser) Render(ctx context.Context, page browser.Page, saved b
 			links = append(links, browser.Link{URL: s.url(child), Hop: crawl.HopLink})
 			continue
 		}
-		switch _, err := read(s.url(child)); {
+		kind := s.kind(child)
+		miss := browser.Miss{URL: s.url(child), Again: kind != forbidden && kind != unreachable && kind != optional} // A visitor's browser goes on without those too.
+		_, err := read(miss.URL)
+		if errors.Is(err, browser.ErrMissing) && miss.Again && page.Wait != nil {
+			if err := b.wait(page, browser.Result{Missed: []browser.Miss{miss}, Answered: result.Answered}); err != nil {
+				return result, err
+			}
+			_, err = read(miss.URL)
+		}
+		switch {
 		case errors.Is(err, browser.ErrMissing):
-			kind := s.kind(child)
-			needed := kind != forbidden && kind != unreachable && kind != optional // A visitor's browser goes on without those too.
-			result.Missed = append(result.Missed, browser.Miss{URL: s.url(child), Again: needed})
-			if needed {
+			if result.Missed = append(result.Missed, miss); miss.Again {
 				return result, nil
 			}
 		case err != nil && !errors.Is(err, browser.ErrRefused):
 			return result, err
+		default:
+			result.Answered++
 		}
 	}
 	result.Links = links
@@ -77,7 +106,7 @@ func (c *cluster) newRenderer(p *process, server *rpctest.Server) (run func() er
 	return func() error {
 		r, err := renderer.New(p.ctx, cfg, renderer.Parts{
 			Store: c.storeOf(p), Network: c.net.From(p.id), Server: server,
-			StartBrowser: func(context.Context) (renderer.Browser, error) { return simulatedBrowser{c}, nil },
+			StartBrowser: func(context.Context) (renderer.Browser, error) { return simulatedBrowser{c, &c.browsed}, nil },
 		})
 		if err != nil {
 			return err
@@ -109,6 +138,87 @@ func TestSitesThatScriptsBuildAreCompleteAmidAStormOfFaults(t *testing.T) {
 			faults = append(faults, crashRenderer, faults[0])
 		}
 		r.storm(d, faults)
+	})
+}
+
+// renderAllSites gives a run one renderer, and sites that scripts build.
+func renderAllSites(r *run) {
+	r.mu.Lock()
+	r.renderers = []string{"r0"}
+	r.mu.Unlock()
+	r.start("r0")
+	r.sleep(2 * second)
+	for _, s := range r.web.sites {
+		s.scripted, s.pages = true, min(s.pages, 100)
+	}
+	for _, u := range r.users {
+		u.spec.Render, u.judgeMore = crawl.RenderAll, u.judgeRenderWarnings
+	}
+}
+
+// wantNoPageWaiting is for a cluster whose crawls have ended.
+func (r *run) wantNoPageWaiting() {
+	r.sleep(30 * second)
+	if r.browsed.waits.Load() == 0 || r.browsed.waiting.Load() != 0 {
+		r.breach("pages have waited %d times, and %d still keep a browser", r.browsed.waits.Load(), r.browsed.waiting.Load())
+	}
+}
+
+func TestNothingIsLostIfRenderersOrHoldersAreKilledWhilePagesWait(t *testing.T) {
+	t.Parallel()
+	forSeeds(t, max(2, seeds(t)/8), renderAllSites, func(r *run, d *dice) {
+		for kill := range 6 {
+			for tries := 0; r.browsed.waiting.Load() == 0 && tries < 1000; tries++ {
+				r.sleep(20 * ms)
+			}
+			nodes := r.renderers
+			if kill%2 == 1 {
+				nodes = r.workers
+			}
+			r.during("nodes are killed while pages wait", func() {
+				for _, node := range nodes {
+					r.process(node).kill()
+				}
+				r.sleep(d.between(100*ms, 3*second))
+				for _, node := range nodes {
+					r.start(node)
+				}
+				r.sleep(10 * second)
+			})
+		}
+		r.awaitCrawls()
+		r.wantNoPageWaiting()
+	})
+}
+
+func TestNothingIsLostIfEveryPageThatWaitsIsEvicted(t *testing.T) {
+	t.Parallel()
+	forSeeds(t, 2, func(r *run) {
+		r.browsed.memoryBytes.Store(1 << 40)
+		renderAllSites(r)
+	}, func(r *run, _ *dice) {
+		r.awaitCrawls()
+		r.wantNoPageWaiting()
+	})
+}
+
+func TestAPageIsLoadedOnceHoweverOftenItWaits(t *testing.T) {
+	t.Parallel()
+	forSeeds(t, 2, func(r *run) {
+		renderAllSites(r)
+		r.users = r.users[:1]
+		u := r.users[0]
+		u.site.pages, u.plan, u.spec.Limits.MaxPages = 30, nil, nil
+	}, func(r *run, _ *dice) {
+		r.awaitCrawls()
+		r.wantNoPageWaiting()
+		pages := int64(0)
+		for range r.browsed.urls.Range {
+			pages++
+		}
+		if loads := r.browsed.loads.Load(); loads != pages {
+			r.breach("%d pages took %d loads", pages, loads)
+		}
 	})
 }
 

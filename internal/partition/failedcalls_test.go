@@ -49,15 +49,15 @@ func (b *failingBench) render(job *wire.RenderJob) *wire.RenderReply {
 		b.order[page.Url] = len(b.order)
 	}
 	switch bad := b.order[page.Url] < b.bad; {
-	case bad && b.remember > 0 && page.Rounds == 0:
-		page.Rounds, page.Missed = 1, []string{"http://never.test/" + strings.Repeat("x", b.remember)}
+	case bad && b.remember > 0 && page.Steps == 0:
+		page.Steps, page.Missed = 1, []string{"http://never.test/" + strings.Repeat("x", b.remember)}
 		return &wire.RenderReply{Page: page, Missing: 1}
 	case bad || b.away:
 		b.failures = append(b.failures, b.now)
 		return nil
 	}
 	b.rendered++
-	page.Rounds++
+	page.Steps++
 	return &wire.RenderReply{Page: page}
 }
 

@@ -22,7 +22,7 @@ func newMissingBench(t *testing.T) *bench {
 	}
 	b.renderer = func(job *wire.RenderJob) *wire.RenderReply {
 		page := job.Page
-		if page.Rounds++; page.Rounds > 1 {
+		if page.Steps++; page.Steps > 1 {
 			return &wire.RenderReply{Page: page}
 		}
 		page.Missed = numbered(page.Url+"/%d?"+strings.Repeat("x", longMissBytes), longMisses)
@@ -32,7 +32,7 @@ func newMissingBench(t *testing.T) *bench {
 	return b
 }
 
-// keptMisses is the bytes of the URLs that the crawl's pages remember between rounds.
+// keptMisses is the bytes of the URLs that the crawl's pages remember while they wait.
 func (b *bench) keptMisses() (bytes int64) {
 	for _, page := range b.p.intake.renders.Pages() {
 		bytes += int64(len(strings.Join(page.Missed, "")) + len(strings.Join(page.Earlier, "")))
@@ -48,7 +48,7 @@ func (b *bench) stepMissing() {
 	b.commit()
 }
 
-func TestTheURLsThatPagesRememberBetweenRoundsCountInThePool(t *testing.T) {
+func TestTheURLsThatPagesRememberWhileTheyWaitCountInThePool(t *testing.T) {
 	b := newMissingBench(t)
 	for steps := 0; b.keptMisses() < 1<<20; steps++ {
 		if b.stepMissing(); steps > 1000 {
@@ -67,39 +67,6 @@ func TestTheURLsThatPagesRememberBetweenRoundsCountInThePool(t *testing.T) {
 	}
 }
 
-func TestPagesThatRememberManyURLsTakeTurnsWhileTheirTenantKeepsTooMuch(t *testing.T) {
-	for _, crowdedFirst := range []bool{true, false} { // or only once the calls are on their way
-		b := newMissingBench(t)
-		render, crowded, rounds, most := b.renderer, false, 0, int64(0)
-		crowd := func() {
-			if !crowded {
-				b.hoard("")
-			}
-			crowded = true
-		}
-		b.renderer = func(job *wire.RenderJob) *wire.RenderReply {
-			if rounds++; job.Page.Url != b.spec.Seeds[0] {
-				crowd()
-			}
-			return render(job)
-		}
-		if crowdedFirst {
-			crowd()
-		}
-		for steps := 0; b.ending == nil && steps < 100_000; steps++ {
-			b.stepMissing()
-			most = max(most, b.keptMisses())
-		}
-		if most > 256<<10 {
-			t.Errorf("its pages kept %d bytes of URLs", most)
-		}
-		if saved := b.head.Position.Saved; b.ending == nil || saved != pagesThatMiss*(1+longMisses) || rounds > 4*pagesThatMiss {
-			t.Errorf("it saved %d URLs in %d rounds, and has ended: %v", saved, rounds, b.ending != nil)
-		}
-		b.wantWarningCounts(nil)
-	}
-}
-
 // If it kept its turn, all the others would be given up with it at the end of embed_wait_s.
 func TestAPageWhoseCallsKeepFailingDoesNotKeepItsTurn(t *testing.T) {
 	b := newMissingBench(t)
@@ -108,7 +75,7 @@ func TestAPageWhoseCallsKeepFailingDoesNotKeepItsTurn(t *testing.T) {
 	b.renderer = func(job *wire.RenderJob) *wire.RenderReply {
 		if job.Page.Url != b.spec.Seeds[0] {
 			return render(job)
-		} else if job.Page.Rounds > 0 {
+		} else if job.Page.Steps > 0 {
 			return nil
 		}
 		reply := render(job)

@@ -15,26 +15,27 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// findsWait is how much of embed_wait_s is left, at least, for what a round has found. Its page may
+// findsWait is how much of embed_wait_s is left, at least, for what a render has found. Its page may
 // have spent all of it on one slow host, and the other hosts would then be given up unasked.
 const findsWait = 10 * time.Second
 
-// Rendered takes the reply to a job, which is nil if the call failed.
-func (p *Partition) Rendered(now time.Time, job *wire.RenderJob, reply *wire.RenderReply) {
+// Rendered takes the reply to a job, which is nil if the call failed. See rendering.Queue.Rendered for its result.
+func (p *Partition) Rendered(now time.Time, job *wire.RenderJob, reply *wire.RenderReply) (dropped <-chan bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !p.departure.closed {
 		p.results.noteNeeds(reply.GetNeeds())
-		if n := reply.GetSkips()[string(crawl.SkipInCollection)]; n > 0 && reply.Missing == 0 { // Each round reports them all.
+		if n := reply.GetSkips()[string(crawl.SkipInCollection)]; n > 0 && reply.Missing == 0 { // A load's last reply has them all.
 			p.counts.Skips[string(crawl.SkipInCollection)] += n
 		}
 		p.jars.keepConsent(now, reply.GetConsent())
 		if page := reply.GetPage(); page != nil {
 			p.results.signing.noteLinks(now, rendering.Document(page), reply.Links, true)
 		}
-		p.intake.renders.Rendered(now, job, reply)
+		dropped = p.intake.renders.Rendered(now, job, reply)
 		p.cfg.Wake()
 	}
+	return dropped
 }
 
 // renderedCrawl implements rendering.Crawl.
@@ -110,7 +111,7 @@ func (p *renderedCrawl) AddFinds(page *wire.RenderPage, reply *wire.RenderReply)
 	left.ByScripts = left.Outside || len(reply.Skips) > 0
 	p.intake.rereads.Note(left)
 	p.frontier.LeaveOut(reply.TooDeep)
-	if reply.Missing == 0 { // Each round reports them all.
+	if reply.Missing == 0 { // A load's last reply has them all.
 		p.intake.noteLeftOut(reply.LeftOut, from.URL)
 		p.tally.warnOfSchemes(from, leftout.Tally(reply.LeftOut).Sum(string(crawl.SkipScheme)))
 		if n := reply.Skips[string(crawl.SkipSwitch)]; n > 0 {

@@ -48,7 +48,7 @@ func (b *bench) browsing(needs func(page string) []string) (rounds map[string]in
 			}
 		}
 		rounds[page.Url]++
-		page.Rounds, page.Missed = page.Rounds+1, nil
+		page.Steps, page.Missed = page.Steps+1, nil
 		for _, url := range needs(page.Url) {
 			if archived[url] == 0 {
 				page.Missed = []string{url}
@@ -300,8 +300,8 @@ func TestMaxPagesLeavesRoomWhileTheRendererStartsAndAfterABareHomePage(t *testin
 		if calls++; b.now.Sub(began) < 3*time.Second || calls%2 == 0 { // so that rounds take time
 			return nil
 		}
-		if page := job.Page; page.Rounds == 0 {
-			page.Rounds, page.Missed = 1, []string{page.Url + ".json"}
+		if page := job.Page; page.Steps == 0 {
+			page.Steps, page.Missed = 1, []string{page.Url + ".json"}
 			return &wire.RenderReply{Page: page, Missing: 1, Links: linking(crawl.HopEmbed, page.Missed...).Links}
 		}
 		var tiles []string
@@ -421,8 +421,8 @@ func TestWhatARoundFindsIsFetchedAlthoughItsPageHasUsedUpTheWaitForEmbeds(t *tes
 	b.p.table.RetryAfter(b.now, "busy.test", b.now.Add(10*time.Minute))
 	b.renderer = func(job *wire.RenderJob) *wire.RenderReply {
 		switch page := job.Page; {
-		case page.Rounds == 0:
-			page.Rounds, page.Missed = 1, []string{"http://busy.test/a.js"}
+		case page.Steps == 0:
+			page.Steps, page.Missed = 1, []string{"http://busy.test/a.js"}
 			return &wire.RenderReply{Page: page, Missing: 1, Links: linking(crawl.HopEmbed, page.Missed...).Links}
 		case len(job.Awaited) > 0:
 			return &wire.RenderReply{Page: page, Missing: 1}
@@ -465,7 +465,7 @@ func TestAFileThatAlwaysFailsDoesNotPutRenderingOffUntilTheEnd(t *testing.T) {
 		w.renderer = func(job *wire.RenderJob) *wire.RenderReply {
 			page := job.Page
 			if len(job.Awaited) > 0 && w.head.Position.Warnings == nil || len(page.Missed) == 0 && (rounds == 0 || page.Path == "") {
-				page.Rounds, page.Missed = rounds, []string{bad}
+				page.Steps, page.Missed = rounds, []string{bad}
 				return &wire.RenderReply{Page: page, Missing: 1, Links: linking(crawl.HopEmbed, bad).Links}
 			}
 			return &wire.RenderReply{Page: page}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/archive"
@@ -20,7 +21,7 @@ import (
 	"github.com/harborlight/fairshare/internal/wire/timing"
 )
 
-// A crawlArchive is what one crawl had committed when a round began. It is browser.Archive.
+// A crawlArchive is what one crawl had committed when a task got its latest job. It is browser.Archive.
 type crawlArchive struct {
 	*Renderer
 	job        *wire.RenderJob
@@ -30,17 +31,44 @@ type crawlArchive struct {
 	reading   sync.Mutex
 	reader    *archive.Reader
 	originals *archive.Records
-	readBytes int64
+	readBytes int64        // since that job
+	size      atomic.Int64 // of the reader
 
 	locating sync.Mutex
+	least    int64 // bytes that the job has promised
 	manifest archive.Manifest
 	located  time.Time
 }
 
 func (r *Renderer) openArchive(ctx context.Context, job *wire.RenderJob) (a *crawlArchive, err error) {
 	a = &crawlArchive{Renderer: r, job: job, originals: archive.NewRecords(ctx, r.parts.Store, r.coordinators.Archive)}
-	a.reader, err = archive.Open(ctx, r.parts.Store, a.locate)
-	return a, err
+	return a, a.catchUp(ctx, job.ArchiveBytes)
+}
+
+// catchUp has the archive show at least so many bytes.
+func (a *crawlArchive) catchUp(ctx context.Context, bytes int64) error {
+	a.reading.Lock()
+	defer a.reading.Unlock()
+	if a.readBytes = 0; a.reader != nil && a.reader.Size() >= bytes {
+		return nil
+	}
+	a.locating.Lock()
+	a.least, a.located = bytes, time.Time{}
+	a.locating.Unlock()
+	reader, err := archive.Open(ctx, a.parts.Store, a.locate)
+	if err != nil {
+		return err
+	}
+	a.close()
+	a.reader = reader
+	a.size.Store(reader.Size())
+	return nil
+}
+
+func (a *crawlArchive) close() {
+	if a.reader != nil {
+		a.reader.Close()
+	}
 }
 
 // locate is an archive.Source that spares the coordinators a call for each URL. Readers
@@ -53,7 +81,7 @@ func (a *crawlArchive) locate(ctx context.Context) (archive.Manifest, error) {
 		switch {
 		case err != nil:
 			return a.manifest, err
-		case m.Head.GetPosition().GetArchiveBytes() >= a.job.ArchiveBytes:
+		case m.Head.GetPosition().GetArchiveBytes() >= a.least:
 			a.manifest, a.located = m, time.Now()
 		case time.Since(began) > timing.SilentAfter || !wait.Sleep(ctx, timing.ClockMargin/3):
 			return a.manifest, errors.New("the store has not witnessed the crawl's latest commit")
@@ -66,7 +94,7 @@ func (a *crawlArchive) locate(ctx context.Context) (archive.Manifest, error) {
 func (a *crawlArchive) find(ctx context.Context, name string) (c collection.Capture, err error) {
 	var found bool
 	c.Crawl = a.job.Crawl
-	if c.Entry, found, err = a.index.Find(ctx, a.locate, name); err == nil && (!found || c.End() > a.reader.Size()) {
+	if c.Entry, found, err = a.index.Find(ctx, a.locate, name); err == nil && (!found || c.End() > a.size.Load()) {
 		if c, err = a.passed.findSaved(ctx, name); errors.Is(err, browser.ErrMissing) {
 			c, err = a.collection.find(ctx, name)
 		}
@@ -79,19 +107,30 @@ func (a *crawlArchive) find(ctx context.Context, name string) (c collection.Capt
 	return c, err
 }
 
-// check returns those of the URLs that are neither saved nor given up, and whether any of the others has gone wrong.
-func (a *crawlArchive) check(ctx context.Context, urls []string) (missing []string, anyWrong bool, _ error) {
+// lacking returns those of the URLs that are neither saved nor given up.
+func (a *crawlArchive) lacking(ctx context.Context, urls []string) (missing []string, _ error) {
+	for _, url := range urls {
+		if _, err := a.find(ctx, url); errors.Is(err, browser.ErrMissing) {
+			missing = append(missing, url)
+		} else if err != nil && !errors.Is(err, browser.ErrRefused) {
+			return nil, err
+		}
+	}
+	return missing, nil
+}
+
+// anyWrong reports whether one of the URLs has been tried, and has gone wrong.
+func (a *crawlArchive) anyWrong(ctx context.Context, urls []string) (bool, error) {
 	for _, url := range urls {
 		switch e, err := a.find(ctx, url); {
 		case errors.Is(err, browser.ErrMissing):
-			missing = append(missing, url)
-		case err == nil, errors.Is(err, browser.ErrRefused):
-			anyWrong = anyWrong || e.NeedsRetry()
-		default:
-			return nil, false, err
+		case err != nil && !errors.Is(err, browser.ErrRefused):
+			return false, err
+		case e.NeedsRetry():
+			return true, nil
 		}
 	}
-	return missing, anyWrong, nil
+	return false, nil
 }
 
 // A record is a response as it is stored. A crawl has only one for each URL, so it can be cached.

@@ -12,14 +12,14 @@ import (
 
 const controlURL = "http://control.invalid/"
 
-// control does all that a round needs, but with none of the crawl's pages: it reads from the archive, and runs
+// control does all that a task needs, but with none of the crawl's pages: it reads from the archive, and runs
 // an empty page. If that works while the calls about some pages fail, those pages are at fault.
 func (r *Renderer) control(ctx context.Context, job *wire.RenderJob) error {
 	saved, err := r.openArchive(ctx, job)
 	if err != nil {
 		return err
 	}
-	defer saved.reader.Close()
+	defer saved.close()
 	return saved.tryOut(ctx)
 }
 

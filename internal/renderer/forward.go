@@ -14,11 +14,12 @@ import (
 )
 
 // load runs the page. A seed that leaves after a call has failed is run again without that error, which shows whether it is the cause.
-func (j *round) load(ctx context.Context, saved browser.Archive, page browser.Page) (browser.Result, error) {
+func (j *task) load(ctx context.Context, saved browser.Archive, page browser.Page) (browser.Result, error) {
 	result, err := j.archive.load(ctx, page, saved)
 	if err != nil || !result.Misled || !j.mayMoveTo(result.Forward) {
 		return result, err
 	}
+	page.Earlier = result.Earlier
 	moved, err := j.leavesAnyway(ctx, saved, page, result.Forward)
 	if errors.Is(err, browser.ErrPage) {
 		return result, nil
@@ -28,8 +29,8 @@ func (j *round) load(ctx context.Context, saved browser.Archive, page browser.Pa
 }
 
 // leavesAnyway reports whether a page goes to a URL also if its calls succeed, and not because of what their answers lack.
-func (j *round) leavesAnyway(ctx context.Context, saved browser.Archive, page browser.Page, goal string) (bool, error) {
-	page.NoErrors, page.Clicks = true, ""
+func (j *task) leavesAnyway(ctx context.Context, saved browser.Archive, page browser.Page, goal string) (bool, error) {
+	page.NoErrors, page.Clicks, page.Wait = true, "", nil
 	for _, page.Receipts = range []bool{true, false} { // One that has read its receipts must also leave without any answer.
 		got, err := j.archive.load(ctx, page, saved)
 		if err != nil || got.Forward != goal {
@@ -42,11 +43,11 @@ func (j *round) leavesAnyway(ctx context.Context, saved browser.Archive, page br
 }
 
 // mayMoveTo reports whether the page is a seed whose script may give it a new home at a URL, as a redirect would.
-func (j *round) mayMoveTo(url string) bool {
-	return j.from.IsSeed() && rendering.Address(j.Page) == j.from.URL && url != j.from.URL && !mayAct(url)
+func (j *task) mayMoveTo(url string) bool {
+	return j.from.IsSeed() && rendering.Address(j.page) == j.from.URL && url != j.from.URL && !mayAct(url)
 }
 
-func (j *round) hasMoved(result browser.Result) bool {
+func (j *task) hasMoved(result browser.Result) bool {
 	return j.mayMoveTo(result.Forward) && !result.Misled
 }
 
@@ -56,17 +57,17 @@ func mayAct(url string) bool { return urlwords.ActionRule{SignedIn: true}.Matche
 var namesDownload = regexp.MustCompile(`(?i)^[^?]*\.(pdf|epub|rtf|docx?|xlsx?|pptx?|od[tsp]|csv|zip|t?gz|bz2|xz|7z|rar|tar|iso|exe|msi|dmg|deb|rpm|apk|mp[34]|m4[av]|mov|webm|ogg|wav|flac|jpe?g|png|gif|tiff?)($|\?)`).MatchString
 
 // hopOfForward returns a link's, unless a seed has moved, or the page hands out a file to which no link would be followed.
-func (j *round) hopOfForward(result browser.Result) crawl.Hop {
-	url := result.Forward
-	if j.hasMoved(result) {
+func (r *report) hopOfForward() crawl.Hop {
+	j, url := r.task, r.result.Forward
+	if j.hasMoved(r.result) {
 		return crawl.HopRedirect
 	}
-	switch link, skip := j.judge(url, crawl.HopLink); {
+	switch link, skip := r.judge(url, crawl.HopLink); {
 	case skip == "" && !link.Unchecked && !link.IsLinkedFile():
 	case namesDownload(url) && !mayAct(url) && j.inScope(url, crawl.HopEmbed):
 		return crawl.HopEmbed
 	case skip != "" && j.mayMoveTo(url):
-		j.Incomplete = true
+		r.Incomplete = true
 	}
 	return crawl.HopLink
 }

@@ -17,7 +17,7 @@ import (
 	"github.com/harborlight/fairshare/internal/web/fetch"
 )
 
-// One round looks at so many of a host's captures, and reads so many redirects, for pages that were sent to its wall.
+// One task looks at so many of a host's captures, and reads so many redirects, for pages that were sent to its wall.
 const maxSweptCaptures, maxSweptRedirects = 100_000, 5000
 
 func behindNotice(url string) browser.Miss {
@@ -38,8 +38,8 @@ func (a pagesArchive) Open(ctx context.Context, name string) (io.ReadCloser, err
 }
 
 // documentName returns the name under which the archive has the page. A route belongs to the document behind the notice, if there is one.
-func (j *round) documentName(ctx context.Context) (string, error) {
-	if !strings.Contains(j.Page.GetUrl(), "#") {
+func (j *task) documentName(ctx context.Context) (string, error) {
+	if !strings.Contains(j.page.GetUrl(), "#") {
 		return j.from.URL, nil
 	}
 	name := behindNotice(j.from.URL).Name()
@@ -52,18 +52,18 @@ func (j *round) documentName(ctx context.Context) (string, error) {
 
 // staysAtNotice reports whether a page that reads like a notice counts as a wall, if the browser brings no consent from it.
 // A page whose button the browser has pressed may be a short page with a banner, unless it names the way back or has had a request refused.
-func (j *round) staysAtNotice(spec *crawl.Spec, result browser.Result) bool {
-	return j.Page.AsksConsent && (spec.Clicks == crawl.ClicksNone || len(result.Uncaptured) > 0 || crawl.NamesWayBack(j.from.URL, rendering.TurnedAway(j.Page)))
+func (j *task) staysAtNotice(spec *crawl.Spec, result browser.Result) bool {
+	return j.page.AsksConsent && (spec.Clicks == crawl.ClicksNone || len(result.Uncaptured) > 0 || crawl.NamesWayBack(j.from.URL, rendering.TurnedAway(j.page)))
 }
 
 // passWall puts the consent into the reply, with a link for each page behind the wall. It returns the name of
-// a page that must be saved before the wall's last round, or "".
-func (j *round) passWall(ctx context.Context, consent *browser.Consent) (links []crawl.Link, awaited string, _ error) {
+// a page that must be saved before the wall's last load, or "".
+func (j *task) passWall(ctx context.Context, consent *browser.Consent) (links []crawl.Link, awaited string, _ error) {
 	if consent == nil {
 		return nil, "", nil
 	}
 	j.Consent = consent.Cookies
-	from := rendering.TurnedAway(j.Page)
+	from := rendering.TurnedAway(j.page)
 	// The goal takes the place of the page that was turned away, and so has its depth, and is a seed if that was one.
 	goal := crawl.Link{URL: []byte(consent.Goal), Hop: crawl.HopRedirect, Details: behindNotice(consent.Goal).Details}
 	if consent.Goal != from && consent.Goal != j.from.URL {
@@ -81,7 +81,7 @@ func (j *round) passWall(ctx context.Context, consent *browser.Consent) (links [
 	}
 	// Many pages may have been sent to this one URL. All that were are committed by the time that the goal is.
 	name := behindNotice(consent.Goal).Name()
-	if missing, _, err := j.archive.check(ctx, []string{name}); err != nil || len(missing) > 0 && j.inScope(consent.Goal, goal.Hop) {
+	if missing, err := j.archive.lacking(ctx, []string{name}); err != nil || len(missing) > 0 && j.inScope(consent.Goal, goal.Hop) {
 		return links, name, err
 	}
 	others, err := j.sentToWall(ctx, weburl.Origin(from))
@@ -92,7 +92,7 @@ func (j *round) passWall(ctx context.Context, consent *browser.Consent) (links [
 }
 
 // sentToWall returns the URLs of an origin that the crawl has saved as redirects to the page.
-func (j *round) sentToWall(ctx context.Context, origin string) (urls []string, _ error) {
+func (j *task) sentToWall(ctx context.Context, origin string) (urls []string, _ error) {
 	view, err := j.archive.index.Latest(ctx, j.archive.locate)
 	if err != nil {
 		return nil, err

@@ -21,14 +21,14 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// borrowed is the collection, as one round sees it.
+// borrowed is the collection, as one task sees it.
 type borrowed struct {
 	known     atomic.Pointer[collection.Known]
 	page      crawl.Entry
 	committed archive.Needs
 
 	mu         sync.Mutex
-	needs      archive.Needs // of this round
+	needs      archive.Needs // of this task
 	unsearched []string      // the names of those among them that may have embeds
 }
 
@@ -66,13 +66,16 @@ func (b *borrowed) find(ctx context.Context, name string) (collection.Capture, e
 }
 
 func (b *borrowed) reportTo(reply *wire.RenderReply) {
+	if b == nil {
+		return
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	reply.Needs = b.needs
 }
 
 // dropKnown takes out the links to pages that the collection has, and counts them.
-func (j *round) dropKnown(ctx context.Context, result *browser.Result) (dropped int64, _ error) {
+func (j *task) dropKnown(ctx context.Context, result *browser.Result) (dropped int64, _ error) {
 	if j.archive.collection == nil {
 		return 0, nil
 	}
@@ -113,12 +116,12 @@ func (b *borrowed) takeUnsearched() (names []string) {
 	return names
 }
 
-// maxBorrowed bounds the embeds that a round looks up in the collection.
+// maxBorrowed bounds the embeds that a task looks up in the collection.
 const maxBorrowed = 10_000
 
 // searchBorrowed notes the embeds of what scripts have left to the collection, such as a playlist's segments, which
 // the browser need not ask for. It returns those that must be fetched. A worker has done the same for the page's text.
-func (j *round) searchBorrowed(ctx context.Context) (lacking []browser.Link, _ error) {
+func (j *task) searchBorrowed(ctx context.Context) (lacking []browser.Link, _ error) {
 	b, searched, judged := j.archive.collection, map[string]bool{}, map[string]bool{}
 	for names := b.takeUnsearched(); len(names) > 0; names = append(names[1:], b.takeUnsearched()...) {
 		if searched[names[0]] || j.known[browser.Link{URL: names[0], Hop: crawl.HopEmbed}] {

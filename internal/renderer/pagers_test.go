@@ -12,7 +12,6 @@ import (
 
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/renderer/browser"
 )
 
 // pagedList serves a list of so many pages, with one paper on each. Its host names the kind of its pager.
@@ -82,7 +81,7 @@ func TestAPagersFormIsSentOnlyOnceTheAdviceIsFollowed(t *testing.T) {
 }
 
 func TestAListThatOnlyAScriptPagesThroughIsFollowedToItsEnd(t *testing.T) {
-	const batches = browser.MaxRounds + 3
+	const batches = 150
 	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/" {
 			fmt.Fprintf(w, `<!DOCTYPE html><div id=list></div><p id=end>x</p><script>let at = 0, busy;

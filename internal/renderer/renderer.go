@@ -2,8 +2,9 @@
 //
 // The browser has no network. It is answered from the crawl's committed archive (archive.go), and
 // what it misses goes back to the crawl's holder, which fetches it like any embed. A holder's call is
-// one round of one page (round.go), and waits for its turn (turns.go). A round changes nothing,
-// so a renderer needs no lease and no disk, and may be killed at any time: the holder calls again.
+// one load of one page (task.go), and waits for its turn (turns.go). The page keeps its browser while the holder
+// fetches (waits.go), as long as there is room (room.go). A task changes nothing, so a renderer
+// needs no lease and no disk, and may be killed at any time: the holder calls again.
 package renderer
 
 import (
@@ -14,6 +15,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -156,6 +158,9 @@ func (r *Renderer) Announce(ctx context.Context) error {
 				r.cfg.Log.Info("joined the cluster", "browsers", r.cfg.Browsers)
 			}
 		}
+		if b := r.idle.takeSpare(r.cfg.Browsers); b != nil {
+			b.Close()
+		}
 		if !wait.Sleep(ctx, timing.RenewEvery) {
 			return ctx.Err()
 		}
@@ -164,7 +169,7 @@ func (r *Renderer) Announce(ctx context.Context) error {
 
 // Close ends the browsers. The server must have been stopped, which ends its calls.
 func (r *Renderer) Close() {
-	for busy, _ := r.turns.load(); busy > 0; busy, _ = r.turns.load() {
+	for r.turns.hasJobs() {
 		wait.Sleep(context.Background(), timing.ClockMargin)
 	}
 	for b := r.idle.take(""); b != nil; b = r.idle.take("") {
@@ -173,16 +178,26 @@ func (r *Renderer) Close() {
 }
 
 // Render implements rpc.RendererServer.
-func (r *Renderer) Render(ctx context.Context, job *wire.RenderJob) (reply *wire.RenderReply, err error) {
-	if job.Page == nil {
-		refused := r.turns.run(ctx, job, func() { err = r.control(ctx, job) })
-		return &wire.RenderReply{}, cmp.Or(refused, err)
+func (r *Renderer) Render(call grpc.BidiStreamingServer[wire.RenderJob, wire.RenderReply]) error {
+	job, err := call.Recv()
+	if err != nil {
+		return err
 	}
-	refused := r.turns.run(ctx, job, func() { reply, err = r.round(ctx, job) })
-	if err != nil && ctx.Err() == nil {
+	t, err := r.turns.begin(call.Context(), job)
+	if err != nil {
+		return err
+	}
+	defer t.end()
+	reply := &wire.RenderReply{}
+	if job.Page == nil {
+		err = r.control(t.ctx, job)
+	} else if reply, err = r.runTask(t, job, call); err != nil && t.ctx.Err() == nil {
 		r.cfg.Log.Warn("a page could not be rendered, and will be tried again", "crawl", job.Crawl, "url", job.Page.Url, "error", err)
 	}
-	return reply, cmp.Or(refused, err)
+	if err != nil {
+		return cmp.Or(context.Cause(t.ctx), err)
+	}
+	return call.Send(reply)
 }
 
 // load runs a page in an idle browser. The caller has a turn.
@@ -213,12 +228,26 @@ type idleBrowsers struct {
 type idleBrowser struct {
 	Browser
 	crawl string // for which it is warm
+	since time.Time
 }
 
 func (idle *idleBrowsers) put(b Browser, crawl string) {
 	idle.mu.Lock()
 	defer idle.mu.Unlock()
-	idle.all = append(idle.all, idleBrowser{b, crawl})
+	idle.all = append(idle.all, idleBrowser{b, crawl, time.Now()})
+}
+
+// takeSpare returns a browser beyond so many that has been idle for long, or nil. Waiting pages leave such browsers behind.
+func (idle *idleBrowsers) takeSpare(kept int) Browser {
+	const idleTime = 10 * time.Second
+	idle.mu.Lock()
+	defer idle.mu.Unlock()
+	if len(idle.all) <= kept || time.Since(idle.all[0].since) < idleTime {
+		return nil
+	}
+	b := idle.all[0].Browser
+	idle.all = slices.Delete(idle.all, 0, 1)
+	return b
 }
 
 // take returns one that is warm for the crawl, or else the one that has been idle longest, or nil.
@@ -228,7 +257,12 @@ func (idle *idleBrowsers) take(crawl string) Browser {
 	if len(idle.all) == 0 {
 		return nil
 	}
-	i := max(0, slices.IndexFunc(idle.all, func(b idleBrowser) bool { return b.crawl == crawl }))
+	i := 0
+	for at, b := range idle.all { // The latest is taken, so that spare ones stay idle.
+		if b.crawl == crawl {
+			i = at
+		}
+	}
 	b := idle.all[i].Browser
 	idle.all = slices.Delete(idle.all, i, i+1)
 	return b

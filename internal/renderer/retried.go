@@ -17,7 +17,7 @@ import (
 	"github.com/harborlight/fairshare/internal/renderer/browser"
 )
 
-// oldCrawls are those before a retry, as one round sees them.
+// oldCrawls are those before a retry, as one task sees them.
 type oldCrawls struct {
 	archive *crawlArchive
 	retry   *crawl.Retry
@@ -25,7 +25,7 @@ type oldCrawls struct {
 	opened  sync.Map // by crawl: an *archive.Earlier, which is nil if it is gone
 }
 
-// find is a retried.Find. A round must not wait with its turn, so it fails while a crawl cannot be read, and the holder calls again.
+// find is a retried.Find. A task must not wait with its turn, so it fails while a crawl cannot be read, and the holder calls again.
 func (o *oldCrawls) find(ctx context.Context, id, name string) (index.Entry, error) {
 	opened, ok := o.opened.Load(id)
 	if !ok {
@@ -62,7 +62,7 @@ func (o *oldCrawls) findSaved(ctx context.Context, name string) (collection.Capt
 }
 
 // notePassing has the browser answered from the old crawls too, if only they have the page.
-func (j *round) notePassing(ctx context.Context, old *oldCrawls) error {
+func (j *task) notePassing(ctx context.Context, old *oldCrawls) error {
 	if len(old.retry.Lead) == 0 {
 		return nil
 	}
@@ -79,7 +79,7 @@ func (j *round) notePassing(ctx context.Context, old *oldCrawls) error {
 }
 
 // dropRetried judges a retry's links, as a worker does with those in a page's text.
-func (j *round) dropRetried(ctx context.Context, result *browser.Result, old *oldCrawls) (err error) {
+func (j *task) dropRetried(ctx context.Context, result *browser.Result, old *oldCrawls) (err error) {
 	find := func(id, name string) (e index.Entry) {
 		if err == nil {
 			e, err = old.find(ctx, id, name)

@@ -1,7 +1,7 @@
 package renderer
 
 // When a retry saves a script or data that had failed, the old crawl's pages that lacked it must be fetched and
-// rendered again. The holder asks for a round of that file, which uses no browser and only names those pages.
+// rendered again. The holder asks for a render of that file, which uses no browser and only names those pages.
 //
 // An archive knows just the first page that asked for a file, and how many pages were rendered incompletely.
 // If that was one, it is that page. If more, any page of its host may be among them, or be one that they stood for.
@@ -24,11 +24,11 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// namingTime is how long a round takes for each page that it names. That is far cheaper for us than it is for the
-// holder to take the page in, which no share of its CPU pays for. So the round waits, and pays with its turn.
+// namingTime is how long a task takes for each page that it names. That is far cheaper for us than it is for the
+// holder to take the page in, which no share of its CPU pays for. So the task waits, and pays with its turn.
 const namingTime = 100 * time.Microsecond
 
-func (j *round) findSpoiled(ctx context.Context, retried []string) error {
+func (j *task) findSpoiled(ctx context.Context, retried []string) error {
 	var views []*archive.View // oldest first, and the retry's own last
 	var incomplete int64
 	for _, id := range append(slices.Clip(retried), j.archive.job.Crawl) {
@@ -72,7 +72,7 @@ func (j *round) findSpoiled(ctx context.Context, retried []string) error {
 }
 
 // namePages names those whose keys have a prefix, except for those that have the other, unless that is empty.
-func (j *round) namePages(ctx context.Context, views []*archive.View, first index.Entry, prefix, except string) error {
+func (j *task) namePages(ctx context.Context, views []*archive.View, first index.Entry, prefix, except string) error {
 	for _, view := range views {
 		for row, err := range index.Each(view.Rows(ctx, prefix)) {
 			if err != nil {
@@ -90,10 +90,12 @@ func (j *round) namePages(ctx context.Context, views []*archive.View, first inde
 func isPage(e *index.Entry) bool { return e.IsPage() && e.IsHTML() }
 
 // again names a page. The first lies as deep as the file, so its depth counts from there.
-func (j *round) again(page, first index.Entry) {
+func (j *task) again(page, first index.Entry) {
 	depth := int(j.from.Depth) + strings.Count(page.Hops, string(crawl.HopLink)) - strings.Count(first.Hops, string(crawl.HopLink))
-	if _, skip := j.judge(page.URL, crawl.HopLink); skip != crawl.SkipExcluded { // It was in the old scope.
-		j.Again, j.bytes = append(j.Again, &wire.RenderPage{Url: strings.Clone(page.URL), Depth: uint32(max(0, depth))}), j.bytes+len(page.URL)
+	if j.againBytes > maxFoundBytes {
+		j.Incomplete = true
+	} else if _, skip := j.admit(crawl.Link{URL: []byte(page.URL), Hop: crawl.HopLink}); skip != crawl.SkipExcluded { // It was in the old scope.
+		j.Again, j.againBytes = append(j.Again, &wire.RenderPage{Url: strings.Clone(page.URL), Depth: uint32(max(0, depth))}), j.againBytes+len(page.URL)
 	}
 }
 

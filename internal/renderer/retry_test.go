@@ -21,7 +21,7 @@ import (
 func TestARetrysRoundTakesNoLinkForNewUnlessTheOldCrawlLacksItOrIsGone(t *testing.T) {
 	for code, fails := range map[codes.Code]bool{codes.OK: false, codes.Unavailable: true, codes.NotFound: false, codes.DataLoss: false} {
 		synctest.Test(t, func(t *testing.T) {
-			j := &round{archive: &crawlArchive{Renderer: &Renderer{index: archive.NewIndex(storetest.New(), 1<<20)}, job: &wire.RenderJob{}}}
+			j := &task{archive: &crawlArchive{Renderer: &Renderer{index: archive.NewIndex(storetest.New(), 1<<20)}, job: &wire.RenderJob{}}}
 			result, began := browser.Result{Links: []browser.Link{{URL: "http://h.test/", Hop: crawl.HopLink}}}, time.Now()
 			source := func(context.Context) (archive.Manifest, error) {
 				return archive.Manifest{Crawl: "old", Head: &wire.Head{}}, status.Error(code, "")
@@ -42,7 +42,7 @@ func TestARetryNamesPagesUpToItsBoundAndBeyondItIsIncomplete(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			j := &round{scope: scope}
+			j := &task{judge: judge{scope: scope}}
 			for n := range pages {
 				j.again(index.Entry{URL: fmt.Sprintf("http://h.test/%050d", n)}, index.Entry{})
 			}

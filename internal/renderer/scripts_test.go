@@ -21,7 +21,6 @@ import (
 	"github.com/harborlight/fairshare/internal/api/client"
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/renderer/browser"
 	"github.com/harborlight/fairshare/internal/sys/long"
 )
 
@@ -222,8 +221,8 @@ func TestACrawlHasWhatAScriptAddsOrElseWarns(t *testing.T) {
 		whole  bool
 	}{
 		{add, http.StatusNotFound, true},
-		{chain(browser.MaxRounds - 1), http.StatusOK, true},
-		{chain(browser.MaxRounds), http.StatusOK, false},
+		{chain(40), http.StatusOK, true},
+		{strings.Replace(chain(200), "/part/", "/part?", 1), http.StatusOK, false},
 		{large(20), http.StatusOK, true},
 		{large(40), http.StatusOK, false},
 		{`add = () => ` + add + `; document.body.style.height = "99999px"; onscroll = () => scrollY > 90000 && add()`, http.StatusOK, false},

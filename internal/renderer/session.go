@@ -23,7 +23,7 @@ var namesScript = regexp.MustCompile(`^[^?]*\.m?js($|\?)`).MatchString
 
 // texts returns the page and its scripts, up to links.MaxBytes, if the session has words that they may show to be settings.
 // What cannot be read is left out, which only keeps those words secret.
-func (j *round) texts(ctx context.Context, session *signin.Session, scripts []string) (texts [][]byte) {
+func (j *task) texts(ctx context.Context, session *signin.Session, scripts []string) (texts [][]byte) {
 	if !session.HasPlainWords() {
 		return nil
 	}

@@ -13,6 +13,16 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
+// run calls work in the job's turn.
+func (ts *turns) run(ctx context.Context, job *wire.RenderJob, work func()) error {
+	t, err := ts.begin(ctx, job)
+	if err == nil {
+		defer t.end()
+		work()
+	}
+	return err
+}
+
 // A tenant with many crawls, whose pages all run into the watchdog, meets one crawl with ordinary pages.
 func TestAHostileTenantGetsNoMoreOfTheBrowsersThanAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

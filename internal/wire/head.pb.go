@@ -2504,22 +2504,23 @@ type RenderPage struct {
 	Depth   uint32                 `protobuf:"varint,3,opt,name=depth,proto3" json:"depth,omitempty"`
 	Seed    uint32                 `protobuf:"varint,4,opt,name=seed,proto3" json:"seed,omitempty"`
 	Scripts uint64                 `protobuf:"fixed64,5,opt,name=scripts,proto3" json:"scripts,omitempty"` // as in Result. If zero it is no page, but a script or data that a retry has saved
-	Rounds  int32                  `protobuf:"varint,7,opt,name=rounds,proto3" json:"rounds,omitempty"`    // so far
+	Steps   int32                  `protobuf:"varint,7,opt,name=steps,proto3" json:"steps,omitempty"`      // how often a browser has run it up to a wait, or to its end
 	// The flags stand together, so that a page takes less memory.
 	Blank         bool     `protobuf:"varint,6,opt,name=blank,proto3" json:"blank,omitempty"`                                  // scripts build all that it shows
-	Found         bool     `protobuf:"varint,8,opt,name=found,proto3" json:"found,omitempty"`                                  // its rounds have led to a new URL
+	Found         bool     `protobuf:"varint,8,opt,name=found,proto3" json:"found,omitempty"`                                  // its loads have led to a new URL
 	Uncaptured    bool     `protobuf:"varint,10,opt,name=uncaptured,proto3" json:"uncaptured,omitempty"`                       // it makes requests that no crawl can
 	AsksConsent   bool     `protobuf:"varint,195,opt,name=asks_consent,json=asksConsent,proto3" json:"asks_consent,omitempty"` // as in Result
-	Missed        []string `protobuf:"bytes,9,rep,name=missed,proto3" json:"missed,omitempty"`                                 // some of the URLs that the next round needs
+	Missed        []string `protobuf:"bytes,9,rep,name=missed,proto3" json:"missed,omitempty"`                                 // some of the URLs that it waits for
 	Earlier       []string `protobuf:"bytes,11,rep,name=earlier,proto3" json:"earlier,omitempty"`                              // browser.Result.Earlier
 	Names         []byte   `protobuf:"bytes,12,opt,name=names,proto3" json:"names,omitempty"`                                  // as in Result, or those of them that matter
 	Via           string   `protobuf:"bytes,100,opt,name=via,proto3" json:"via,omitempty"`
-	Trail         []byte   `protobuf:"bytes,101,opt,name=trail,proto3" json:"trail,omitempty"`                             // the detail crawl.Trail that it came with
-	OwnTrail      []byte   `protobuf:"bytes,102,opt,name=own_trail,json=ownTrail,proto3" json:"own_trail,omitempty"`       // that of its links, once a round has shown something new
-	OwnIds        []byte   `protobuf:"bytes,110,opt,name=own_ids,json=ownIds,proto3" json:"own_ids,omitempty"`             // the detail crawl.OwnIDs for what its scripts ask for
-	Shown         int64    `protobuf:"varint,13,opt,name=shown,proto3" json:"shown,omitempty"`                             // the most that a round has shown: see renderer/lists.go
-	FreeRounds    int32    `protobuf:"varint,14,opt,name=free_rounds,json=freeRounds,proto3" json:"free_rounds,omitempty"` // those of the rounds that do not count towards their bound
-	CpuMs         int64    `protobuf:"varint,15,opt,name=cpu_ms,json=cpuMs,proto3" json:"cpu_ms,omitempty"`                // that its rounds have been charged
+	Trail         []byte   `protobuf:"bytes,101,opt,name=trail,proto3" json:"trail,omitempty"`                       // the detail crawl.Trail that it came with
+	OwnTrail      []byte   `protobuf:"bytes,102,opt,name=own_trail,json=ownTrail,proto3" json:"own_trail,omitempty"` // that of its links, once a render has shown something new
+	OwnIds        []byte   `protobuf:"bytes,110,opt,name=own_ids,json=ownIds,proto3" json:"own_ids,omitempty"`       // the detail crawl.OwnIDs for what its scripts ask for
+	Loads         int32    `protobuf:"varint,16,opt,name=loads,proto3" json:"loads,omitempty"`
+	Furthest      int32    `protobuf:"varint,17,opt,name=furthest,proto3" json:"furthest,omitempty"`                   // the most files that a load has got
+	Stalls        int32    `protobuf:"varint,18,opt,name=stalls,proto3" json:"stalls,omitempty"`                       // the loads since one came further
+	RanToEnd      bool     `protobuf:"varint,19,opt,name=ran_to_end,json=ranToEnd,proto3" json:"ran_to_end,omitempty"` // its latest load has, without the files in missed, which are all that it lacks
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2589,9 +2590,9 @@ func (x *RenderPage) GetScripts() uint64 {
 	return 0
 }
 
-func (x *RenderPage) GetRounds() int32 {
+func (x *RenderPage) GetSteps() int32 {
 	if x != nil {
-		return x.Rounds
+		return x.Steps
 	}
 	return 0
 }
@@ -2673,25 +2674,32 @@ func (x *RenderPage) GetOwnIds() []byte {
 	return nil
 }
 
-func (x *RenderPage) GetShown() int64 {
+func (x *RenderPage) GetLoads() int32 {
 	if x != nil {
-		return x.Shown
+		return x.Loads
 	}
 	return 0
 }
 
-func (x *RenderPage) GetFreeRounds() int32 {
+func (x *RenderPage) GetFurthest() int32 {
 	if x != nil {
-		return x.FreeRounds
+		return x.Furthest
 	}
 	return 0
 }
 
-func (x *RenderPage) GetCpuMs() int64 {
+func (x *RenderPage) GetStalls() int32 {
 	if x != nil {
-		return x.CpuMs
+		return x.Stalls
 	}
 	return 0
+}
+
+func (x *RenderPage) GetRanToEnd() bool {
+	if x != nil {
+		return x.RanToEnd
+	}
+	return false
 }
 
 // Redirects is what the next holder needs to hold the same redirects, as digests of URLs.
@@ -4469,15 +4477,15 @@ const file_head_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"F\n" +
 	"\fSpilledPages\x12 \n" +
 	"\x03ref\x18\x01 \x01(\v2\x0e.fairshare.RefR\x03ref\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x05R\x05count\"\xf2\x03\n" +
+	"\x05count\x18\x02 \x01(\x05R\x05count\"\x9c\x04\n" +
 	"\n" +
 	"RenderPage\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x14\n" +
 	"\x05depth\x18\x03 \x01(\rR\x05depth\x12\x12\n" +
 	"\x04seed\x18\x04 \x01(\rR\x04seed\x12\x18\n" +
-	"\ascripts\x18\x05 \x01(\x06R\ascripts\x12\x16\n" +
-	"\x06rounds\x18\a \x01(\x05R\x06rounds\x12\x14\n" +
+	"\ascripts\x18\x05 \x01(\x06R\ascripts\x12\x14\n" +
+	"\x05steps\x18\a \x01(\x05R\x05steps\x12\x14\n" +
 	"\x05blank\x18\x06 \x01(\bR\x05blank\x12\x14\n" +
 	"\x05found\x18\b \x01(\bR\x05found\x12\x1e\n" +
 	"\n" +
@@ -4492,10 +4500,11 @@ const file_head_proto_rawDesc = "" +
 	"\x05trail\x18e \x01(\fR\x05trail\x12\x1b\n" +
 	"\town_trail\x18f \x01(\fR\bownTrail\x12\x17\n" +
 	"\aown_ids\x18n \x01(\fR\x06ownIds\x12\x14\n" +
-	"\x05shown\x18\r \x01(\x03R\x05shown\x12\x1f\n" +
-	"\vfree_rounds\x18\x0e \x01(\x05R\n" +
-	"freeRounds\x12\x15\n" +
-	"\x06cpu_ms\x18\x0f \x01(\x03R\x05cpuMs\"l\n" +
+	"\x05loads\x18\x10 \x01(\x05R\x05loads\x12\x1a\n" +
+	"\bfurthest\x18\x11 \x01(\x05R\bfurthest\x12\x16\n" +
+	"\x06stalls\x18\x12 \x01(\x05R\x06stalls\x12\x1c\n" +
+	"\n" +
+	"ran_to_end\x18\x13 \x01(\bR\branToEndJ\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\b\x0f\x10\x10\"l\n" +
 	"\tRedirects\x12\x18\n" +
 	"\aawaited\x18\x01 \x03(\x06R\aawaited\x12\x16\n" +
 	"\x06checks\x18\x02 \x03(\x06R\x06checks\x12\x16\n" +

@@ -202,14 +202,15 @@ func (x *ManifestRequest) GetDamaged() *Ref {
 	return nil
 }
 
-// RenderJob asks for one round of a page. It changes nothing, so it may be repeated or dropped.
+// RenderJob asks for a page to be loaded, or to go on. It changes nothing, so it may be repeated or dropped.
+// A call's later jobs have only page, awaited and archive_bytes.
 type RenderJob struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Crawl         string                 `protobuf:"bytes,1,opt,name=crawl,proto3" json:"crawl,omitempty"`
 	Tenant        string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Terms         *Terms                 `protobuf:"bytes,3,opt,name=terms,proto3" json:"terms,omitempty"`
 	Page          *RenderPage            `protobuf:"bytes,4,opt,name=page,proto3" json:"page,omitempty"`                                      // Without one it is a control, which only shows whether the renderer could serve the crawl.
-	Awaited       []string               `protobuf:"bytes,5,rep,name=awaited,proto3" json:"awaited,omitempty"`                                // those of page.missed without which it is not worth rendering yet
+	Awaited       []string               `protobuf:"bytes,5,rep,name=awaited,proto3" json:"awaited,omitempty"`                                // those of page.missed that may still come, and are worth waiting for
 	ArchiveBytes  int64                  `protobuf:"varint,6,opt,name=archive_bytes,json=archiveBytes,proto3" json:"archive_bytes,omitempty"` // the archive is at least this long
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -290,7 +291,8 @@ func (x *RenderJob) GetArchiveBytes() int64 {
 type RenderReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Page          *RenderPage            `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
-	Missing       int32                  `protobuf:"varint,2,opt,name=missing,proto3" json:"missing,omitempty"`                                                                        // URLs that the next round waits for; zero if there is none
+	Missing       int32                  `protobuf:"varint,2,opt,name=missing,proto3" json:"missing,omitempty"`                                                                        // URLs that the page waits for; zero only if it is finished
+	GoesOn        bool                   `protobuf:"varint,15,opt,name=goes_on,json=goesOn,proto3" json:"goes_on,omitempty"`                                                           // the page waits in its browser for the call's next job
 	Links         []byte                 `protobuf:"bytes,3,opt,name=links,proto3" json:"links,omitempty"`                                                                             // crawl.Links: those in scope that only a browser finds
 	Skips         map[string]int64       `protobuf:"bytes,10,rep,name=skips,proto3" json:"skips,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // of the others that only a browser finds
 	TooDeep       []byte                 `protobuf:"bytes,11,opt,name=too_deep,json=tooDeep,proto3" json:"too_deep,omitempty"`                                                         // as in Result
@@ -350,6 +352,13 @@ func (x *RenderReply) GetMissing() int32 {
 		return x.Missing
 	}
 	return 0
+}
+
+func (x *RenderReply) GetGoesOn() bool {
+	if x != nil {
+		return x.GoesOn
+	}
+	return false
 }
 
 func (x *RenderReply) GetLinks() []byte {
@@ -467,10 +476,11 @@ const file_render_proto_rawDesc = "" +
 	"\x05terms\x18\x03 \x01(\v2\x10.fairshare.TermsR\x05terms\x12)\n" +
 	"\x04page\x18\x04 \x01(\v2\x15.fairshare.RenderPageR\x04page\x12\x18\n" +
 	"\aawaited\x18\x05 \x03(\tR\aawaited\x12#\n" +
-	"\rarchive_bytes\x18\x06 \x01(\x03R\farchiveBytes\"\xc3\x04\n" +
+	"\rarchive_bytes\x18\x06 \x01(\x03R\farchiveBytes\"\xdc\x04\n" +
 	"\vRenderReply\x12)\n" +
 	"\x04page\x18\x01 \x01(\v2\x15.fairshare.RenderPageR\x04page\x12\x18\n" +
-	"\amissing\x18\x02 \x01(\x05R\amissing\x12\x14\n" +
+	"\amissing\x18\x02 \x01(\x05R\amissing\x12\x17\n" +
+	"\agoes_on\x18\x0f \x01(\bR\x06goesOn\x12\x14\n" +
 	"\x05links\x18\x03 \x01(\fR\x05links\x127\n" +
 	"\x05skips\x18\n" +
 	" \x03(\v2!.fairshare.RenderReply.SkipsEntryR\x05skips\x12\x19\n" +

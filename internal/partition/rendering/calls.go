@@ -11,10 +11,10 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// An openPage is between its first round and its last.
+// An openPage has been begun, and is not finished.
 type openPage struct {
 	*wire.RenderPage
-	since time.Time // its latest round, or its opening
+	since time.Time // its latest step, or its opening
 	aside bool      // see stepAside
 
 	// Asking again is of no use before the crawl has settled so many URLs, and this time has come.
@@ -26,10 +26,21 @@ type openPage struct {
 	needs   int64
 	running bool
 
-	deferred bool // its latest reply was not taken for want of memory, so that round is made again
+	alive chan bool // nil unless it waits in a browser, and has no further job yet. See Rendered
 
 	failedAt time.Time // zero unless its latest call failed. See failedcalls.go
 	pausing  bool      // job is that call's, and has not been sent again
+}
+
+// alivePatience is how long a page waits in its browser for a file. Then it goes on without, so that the crawl gets its links.
+const alivePatience = 2 * time.Minute
+
+// endWait tells the page's call that its next job is on its way, or that there will be none.
+func (o *openPage) endWait(isDropped bool) {
+	if o.alive != nil {
+		o.alive <- isDropped
+		o.alive = nil
+	}
 }
 
 func settled(counts *wire.Position) int64 { return counts.GetSaved() + counts.GetFailed() }
@@ -61,9 +72,10 @@ func (q *Queue) Review(now time.Time) (calls []*wire.RenderJob) {
 	q.passPlace(now)
 	q.openPages(now)
 	for _, o := range q.inTurn() {
-		if !o.running && (o.job != nil || q.hasRoomForJob() && q.hasTurn(o)) && q.prepareJob(now, o) {
+		if !o.running && (o.job != nil || q.hasRoomForJob()) && q.prepareJob(now, o) {
 			o.running, o.pausing, o.job.ArchiveBytes = true, false, q.committed.GetArchiveBytes()
 			calls = append(calls, o.job)
+			o.endWait(false)
 		}
 	}
 	return calls
@@ -82,33 +94,16 @@ func (q *Queue) hasRoomForJob() bool {
 	return bytes == 0 || bytes+len(q.crawl.NewJob().Terms.Spec) <= MaxAwaitingBytes
 }
 
-// mayRemember reports whether an open page may come to remember more URLs. The one that has most always may, so the crawl goes on.
-func (q *Queue) mayRemember(o *openPage) bool {
-	if !q.overBudget {
-		return true
-	}
-	sum, most := 0, 0
-	for _, other := range q.open {
-		bytes := missedBytes(other.RenderPage)
-		if sum += bytes; !other.failing() {
-			most = max(most, bytes)
-		}
-	}
-	return sum <= missedBytesOverBudget || missedBytes(o.RenderPage) >= most
-}
-
-// hasTurn lets deferred pages go one at a time, or all but one would be deferred again.
-func (q *Queue) hasTurn(o *openPage) bool {
-	repeating := func(other *openPage) bool { return other.deferred && other.job != nil && !other.failing() }
-	return q.mayRemember(o) && !(q.overBudget && o.deferred && slices.ContainsFunc(q.open, repeating))
-}
-
 // prepareJob reports whether it is time to ask a renderer about a page.
 func (q *Queue) prepareJob(now time.Time, o *openPage) bool {
 	if o.job == nil {
 		var awaited []string
+		patience := q.crawl.Spec().Limits.HostPatience()
+		if o.alive != nil {
+			patience = min(patience, alivePatience)
+		}
 		for _, url := range o.Missed {
-			if now.Sub(o.since) > q.crawl.Spec().Limits.HostPatience() || !q.mayCome(o, url) {
+			if now.Sub(o.since) > patience || !q.mayCome(o, url) {
 				continue
 			}
 			if q.crawl.Progress().Settled < o.expected || now.Before(o.notBefore) {
@@ -131,8 +126,8 @@ func (q *Queue) prepareJob(now time.Time, o *openPage) bool {
 func (q *Queue) mayCome(o *openPage, url string) bool {
 	prospect := q.crawl.Prospect(url)
 	if prospect.Retried {
-		if o.Rounds == 0 {
-			return false // The first round shows whether the page needs it.
+		if o.Steps == 0 || o.alive != nil {
+			return false // The page runs to its end without it, and is loaded again if it comes.
 		}
 		q.stepAside(o)
 	}
@@ -143,15 +138,16 @@ func (q *Queue) mayCome(o *openPage, url string) bool {
 	return prospect.MayCome
 }
 
-// Rendered takes the reply to a job, which is nil if the call failed.
-func (q *Queue) Rendered(now time.Time, job *wire.RenderJob, reply *wire.RenderReply) {
+// Rendered takes the reply to a job, which is nil if the call failed. If the page is to wait in its browser, it returns
+// a channel that gets false when the page's next job is made, and true if the page is given up.
+func (q *Queue) Rendered(now time.Time, job *wire.RenderJob, reply *wire.RenderReply) (dropped <-chan bool) {
 	if job == q.control {
 		q.controlEnded(now, reply != nil)
-		return
+		return nil
 	}
 	i := slices.IndexFunc(q.open, func(o *openPage) bool { return o.job == job })
 	if i < 0 {
-		return
+		return nil
 	}
 	o := q.open[i]
 	o.running, o.failedAt = false, time.Time{}
@@ -162,21 +158,17 @@ func (q *Queue) Rendered(now time.Time, job *wire.RenderJob, reply *wire.RenderR
 		q.stepAside(o)
 		// A renderer that has too many of the tenant's jobs must read each further one to refuse it. So large ones wait longer.
 		o.notBefore = now.Add(min(Retry*time.Duration(1+len(job.Terms.Spec)>>13), Absence))
-		return
+		return nil
 	}
 	q.stalled = time.Time{}
 	delete(q.tried, digest(o.Url))
-	if reply.Missing > 0 && missedBytes(reply.Page) > missedBytes(o.RenderPage) && !q.mayRemember(o) {
-		o.job, o.deferred = nil, true
-		return
-	}
 	page := proto.CloneOf(reply.Page)
 	foundBefore := q.found
 	q.addFinds(page, reply)
 	// A limit drops tiles without a record, so only the holder can tell that what the page still misses will never come.
 	progress := q.crawl.Progress()
-	isInVain := progress.DroppedTiles && progress.Exhausted && progress.Settled == o.needs && q.found == foundBefore && page.Rounds > o.Rounds
-	if page.Rounds > o.Rounds {
+	isInVain := !reply.GoesOn && progress.DroppedTiles && progress.Exhausted && progress.Settled == o.needs && q.found == foundBefore && page.Steps > o.Steps
+	if page.Steps > o.Steps {
 		o.since = now
 	}
 	if reply.Missing > 0 && !isInVain {
@@ -188,7 +180,10 @@ func (q *Queue) Rendered(now time.Time, job *wire.RenderJob, reply *wire.RenderR
 			q.charge()
 		}
 		*o = openPage{RenderPage: page, since: o.since, aside: o.aside, expected: o.needs + int64(reply.Missing), notBefore: now.Add(now.Sub(o.since) / 2)}
-		return
+		if reply.GoesOn {
+			o.alive = make(chan bool, 1)
+		}
+		return o.alive
 	}
 	if reply.Incomplete || reply.Missing > 0 {
 		q.crawl.Warn(crawl.WarnRenderIncomplete, 1, Address(page))
@@ -207,9 +202,10 @@ func (q *Queue) Rendered(now time.Time, job *wire.RenderJob, reply *wire.RenderR
 	q.noteSought(page, reply.Sought)
 	q.judge(page)
 	q.removePage(page)
+	return nil
 }
 
-// addFinds takes a round's links into the frontier, and makes its routes await renders of their own.
+// addFinds takes a reply's links into the frontier, and makes its routes await renders of their own.
 func (q *Queue) addFinds(page *wire.RenderPage, reply *wire.RenderReply) {
 	from, found := Document(page), q.crawl.AddFinds(page, reply)
 	q.found, page.Found = q.found+found, page.Found || found > 0

@@ -125,7 +125,7 @@ func (q *Queue) wanted(page *wire.RenderPage) bool {
 }
 
 func (q *Queue) wantedIn(c *class, page *wire.RenderPage) bool {
-	return page.Rounds > 0 || c.fruitless < CloseAfter || q.certain(page) || c.seeks(page)
+	return page.Steps > 0 || c.fruitless < CloseAfter || q.certain(page) || c.seeks(page)
 }
 
 // seeks reports whether a page has a name that the class's scripts look for, and that may yet lead to something.
@@ -170,7 +170,7 @@ func (q *Queue) namesToKeep(page *wire.RenderPage) (kept crawl.Names) {
 	return kept
 }
 
-// noteSought takes the names that a page's scripts looked for in its last round. If there are too many, all classes begin again.
+// noteSought takes the names that a page's scripts looked for in its last load. If there are too many, all classes begin again.
 func (q *Queue) noteSought(page *wire.RenderPage, names crawl.Names) {
 	if q.names > q.bound(maxSought) {
 		q.names = 0
@@ -242,7 +242,7 @@ func (q *Queue) stepAside(o *openPage) {
 	}
 }
 
-// judge counts a page that has had its last round.
+// judge counts a page that has had its last load.
 func (q *Queue) judge(page *wire.RenderPage) {
 	c := q.classOf(page)
 	c.spare, c.fruitless = c.spare+1, c.fruitless+1

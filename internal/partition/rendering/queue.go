@@ -1,11 +1,11 @@
 // Package rendering has one crawl's pages that await a render, from the step that saves one to the
-// step that takes what its last round found. They are committed like the frontier. A round only reads
+// step that takes what its render found. They are committed like the frontier. A render only reads
 // the archive, so one that is lost, or made twice, costs nothing but time.
 //
-// The frontier cannot say whether a URL is done, but the archive can. So it is the renderer that
-// finds out whether a page has what it needs, and the Queue only judges when to ask again.
+// A page that lacks a file waits for it, in its browser if the renderer has room. The frontier cannot say whether a URL is done, but
+// the archive can. So it is the renderer that finds out whether a page has what it needs, and the Queue only judges when to ask again.
 //
-// queue.go takes pages in, classes.go chooses among them, calls.go makes their rounds, stored.go is what the log
+// queue.go takes pages in, classes.go chooses among them, calls.go makes their jobs, stored.go is what the log
 // keeps, and spill.go what lies in the store. Only Commit.Prepare does I/O, and time is an argument.
 package rendering
 
@@ -28,11 +28,8 @@ const (
 	awaitingBytesOverBudget = 64 << 10
 	pageOverhead            = 128
 
-	// MaxOpenPages is how many pages a crawl may have begun and not finished.
+	// MaxOpenPages is how many pages a crawl may have begun and not finished. Each remembers up to 13 KiB of URLs.
 	MaxOpenPages = 16
-	// Each remembers up to 72 KiB of URLs between rounds. While the crawl is over budget, and
-	// they have more than this, they take turns.
-	missedBytesOverBudget = 64 << 10
 
 	// Retry is how long a page waits after a call has failed.
 	Retry = time.Second
@@ -50,7 +47,7 @@ type Crawl interface {
 	NewJob() *wire.RenderJob
 	// Prospect says what can be expected of a URL that a page has missed.
 	Prospect(url string) Prospect
-	// AddFinds takes a round's links into the frontier, and returns how many of them are new.
+	// AddFinds takes a reply's links into the frontier, and returns how many of them are new.
 	AddFinds(page *wire.RenderPage, reply *wire.RenderReply) int64
 	Warn(code crawl.WarningCode, count int64, example string)
 	// PassOver counts a page that is not rendered because of its class.
@@ -107,6 +104,14 @@ func (q *Queue) Awaits(url string) bool { return q.pages[digest(url)] != nil }
 // Free gives the queue's memory back.
 func (q *Queue) Free() {
 	q.memory.Release()
+	q.endWaits()
+}
+
+// endWaits frees the browsers in which pages wait.
+func (q *Queue) endWaits() {
+	for _, o := range q.open {
+		o.endWait(true)
+	}
 }
 
 // Document returns the entry of a page, or of the page whose route it is.
@@ -291,6 +296,7 @@ func (q *Queue) Abandon() {
 		q.warnUnrendered(page)
 		q.removePage(page)
 	}
+	q.endWaits()
 	q.open, q.classes = nil, classes{}
 	clear(q.tried)
 	q.abandonSpilled()

@@ -49,7 +49,7 @@ func Open(c Crawl, account *memory.Account, position *wire.Position, log []*wire
 	}
 	slices.SortStableFunc(order, func(a, b *wire.RenderPage) int { return len(b.Missed) - len(a.Missed) }) // those that were open go on
 	for _, page := range order {
-		if failpoint.On("forget-open-pages") && q.pages[digest(page.Url)] == page && page.Rounds > 0 {
+		if failpoint.On("forget-open-pages") && q.pages[digest(page.Url)] == page && page.Steps > 0 {
 			delete(q.pages, digest(page.Url))
 		}
 		if q.pages[digest(page.Url)] == page {
@@ -120,7 +120,7 @@ func awaitingBytes(page *wire.RenderPage) int {
 	return pageOverhead + len(page.Url) + len(page.Path) + len(page.Names)
 }
 
-// missedBytes is the memory of the URLs that a page remembers between rounds.
+// missedBytes is the memory of the URLs that a page remembers while it waits.
 func missedBytes(page *wire.RenderPage) (bytes int) {
 	const stringOverhead = 16
 	for _, urls := range [...][]string{page.GetMissed(), page.GetEarlier()} {

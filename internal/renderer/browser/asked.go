@@ -99,7 +99,7 @@ func (p Page) details(q request, url string) (_ crawl.Details, ok bool) {
 
 var endsSession = regexp.MustCompile(`(?i)/(sessions?|tokens?)/(destroy|delete|end|revoke)/?$`)
 
-// isAction is stricter in a crawl that is signed in, since an application may sign out when a round lacks its user's data.
+// isAction is stricter in a crawl that is signed in, since an application may sign out when a render lacks its user's data.
 // A file that is only named so, such as logout.html, is still fetched.
 func (p Page) isAction(url string) bool {
 	program := path(url)

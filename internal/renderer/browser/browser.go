@@ -8,9 +8,10 @@
 //
 // Then its controls are clicked (clicks.go), which can harm nothing. What they ask for is a miss only if it is content.
 //
-// A page is rendered again once its misses are saved. That ends because a render is nearly repeatable: the
-// page's clock is virtual and starts at the time of capture (clock.go), which also seeds its random numbers (page.js).
-// What still differs from round to round is dealt with in rounds.go.
+// A page that misses what it needs stands still until its crawl has fetched that (waits.go), so most pages are loaded once.
+// A list goes on for as long as it shows something new (lists.go). A page that has been given a made-up answer is loaded again.
+// That ends because a render is nearly repeatable: the page's clock is virtual and starts at the time of
+// capture (clock.go), which also seeds its random numbers (page.js). What still differs is dealt with in loads.go.
 package browser
 
 import (
@@ -32,9 +33,6 @@ import (
 	"github.com/harborlight/fairshare/internal/web/novelty"
 	"github.com/harborlight/fairshare/internal/web/signin"
 )
-
-// MaxRounds is how often one page is worth rendering, and MaxRoundsOfClicks how often while each click leads to another.
-const MaxRounds, MaxRoundsOfClicks = 12, 50
 
 var (
 	// ErrOff and ErrNotFound are why Find names no program, when that is no mistake.
@@ -76,20 +74,26 @@ type Config struct {
 	Program     string
 	Cgroup      string        // from DivideCgroup. Without one, a page can pass its bounds for a moment.
 	CPU         time.Duration // 10 s. Clicks end at half. See also overrun.
-	Time        time.Duration // 60 s, apart from the time that the Archive takes
+	Time        time.Duration // 60 s, apart from the time that the Archive and Page.Wait take
 	MemoryBytes int64         // 1 GiB
+
+	batches int // MaxBatches, but in tests
 }
 
 // A Page is what to render.
 type Page struct {
 	Crawl        string    // Pages of one may share a process. If it is empty, the page shares none.
 	URL          string    // normalised, but it may end in a route such as #/a
-	Captured     time.Time // the same in every round
+	Captured     time.Time // the same in every load
 	UserAgent    string
 	ObeyNofollow bool
-	Earlier      []string // from the last round's Result
+	Earlier      []string // from the last load's Result
 	NoErrors     bool     // It is run only for its Forward. A call that would fail gets no answer, so that no branch for errors is taken.
 	Receipts     bool     // Under NoErrors, a call that the crawl does not send seems to succeed.
+
+	// Wait returns once the Archive has the misses, or the page is to go on without them. An error ends the render.
+	// Calls do not overlap. If it is nil, the page never waits.
+	Wait func(Wait) error
 
 	Clicks       string                               // as in crawl.Spec
 	Takes        func(url string, hop crawl.Hop) bool // whether the crawl would fetch what this page refers to
@@ -111,7 +115,7 @@ type Page struct {
 // An Archive holds one crawl's responses.
 type Archive interface {
 	// Open returns the response for a Miss.Name as it arrived, or ErrMissing or ErrRefused. Any other error
-	// ends the render. A render asks for each once, and for several at a time.
+	// ends the render. A render asks for several at a time.
 	Open(ctx context.Context, name string) (io.ReadCloser, error)
 }
 
@@ -132,21 +136,19 @@ type Result struct {
 	Unclicked   bool            // It had more controls than there was time for.
 	Consent     *Consent        // It is a wall, to which the browser has agreed.
 	Walled      bool            // It is a wall, which the crawl cannot or must not pass.
-	Earlier     []string        // for the next round: a few KiB of the URLs that were missed so far
+	Earlier     []string        // for the next load: a few KiB of the URLs that were missed so far
 	Sought      crawl.Names     // the words of the selectors, class names and ids by which its scripts looked for elements
 	Sketch      novelty.Sketch  // of the final DOM
-	Pictures    int             // and other leaves that it asked for
-	ShownBytes  int             // of the markup that was searched for links
+	Answered    int             // the resources that it has got, which tells how far it has come
 	CPU         time.Duration
 }
 
 // A Miss is a request that the Archive answered with ErrMissing.
 type Miss struct {
-	URL     string
-	Again   bool // With its answer the page may ask for more, so it is worth another round.
-	Chained bool // A click asked for it that other clicks had led to.
-	Used    bool // The page has not only prefetched it.
-	Second  bool // The archive has a page at its URL, which is not what its script wants.
+	URL    string
+	Again  bool // With its answer the page may ask for more, so it is worth waiting for.
+	Used   bool // The page has not only prefetched it.
+	Second bool // The archive has a page at its URL, which is not what its script wants.
 
 	Details crawl.Details
 }
@@ -175,6 +177,7 @@ func Start(ctx context.Context, config Config) (*Browser, error) {
 	config.CPU = cmp.Or(config.CPU, 10*time.Second)
 	config.Time = cmp.Or(config.Time, time.Minute)
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, 1<<30)
+	config.batches = MaxBatches
 	b := &Browser{config: config}
 	if err := b.launch(ctx); err != nil {
 		if why := obstacle(os.DirFS("/"), config.Program); why != "" && ctx.Err() == nil {
@@ -259,6 +262,7 @@ func (b *Browser) Render(ctx context.Context, page Page, archive Archive) (Resul
 	if page.isClicked() {
 		t.click()
 	}
+	t.requests.locked(func() { t.requests.over = true })
 	t.noteScripts()
 	err := t.close()
 	t.requests.search(ctx, t.documents, t.sought)

@@ -57,6 +57,9 @@ type site struct {
 	live  map[string]string // responses by URL. Any other is "{}".
 	whole bool              // The archive has whatever is asked for.
 
+	politeness time.Duration // that each wait takes
+	waits      int
+
 	round int // Pages can read it, to differ as they might by a race.
 
 	mu    sync.Mutex
@@ -94,14 +97,28 @@ func (s *site) save(url string) {
 	s.saved[url] = true
 }
 
+const maxLoads = 12
+
+func takesAll(string, crawl.Hop) bool { return true }
+
+// wait is Page.Wait.
+func (s *site) wait(w Wait) error {
+	s.waits++
+	for _, miss := range w.Missed {
+		s.save(miss.Name())
+	}
+	time.Sleep(s.politeness)
+	return nil
+}
+
 // crawl renders the home page as often as a crawl would, and returns the last result.
 func (s *site) crawl(t testing.TB, b *Browser) (result Result, rounds int) {
 	t.Helper()
-	for again := true; again && rounds < MaxRounds; rounds++ {
+	for again := true; again && rounds < maxLoads; rounds++ {
 		var err error
 		s.round++
 		began := time.Now()
-		if result, err = b.Render(t.Context(), Page{Crawl: "a", URL: home, Captured: captured, UserAgent: "tester", Earlier: result.Earlier}, s); err != nil {
+		if result, err = b.Render(t.Context(), Page{Crawl: "a", URL: home, Captured: captured, UserAgent: "tester", Earlier: result.Earlier, Wait: s.wait, Takes: takesAll}, s); err != nil {
 			t.Fatal(err)
 		}
 		t.Logf("%v, %v of CPU: missed %.300s", time.Since(began), result.CPU, fmt.Sprint(result.Missed))
@@ -125,43 +142,43 @@ func TestARenderTellsWhatItsScriptsLookedFor(t *testing.T) {
 	}
 }
 
-func TestAwkwardPagesConverge(t *testing.T) {
+func TestAwkwardPagesAreLoadedOnce(t *testing.T) {
 	t.Parallel()
 	b := start(t, Config{})
 	const lazy = `add('<p style="height:3000px"></p><p id=end>x'); new IntersectionObserver(e => e.at(-1).isIntersecting && then()).observe(end)`
 	for _, c := range []struct {
 		name, script string
-		rounds, urls int
+		urls         int
 	}{
-		{"the time in a query", `get('/api?_=' + Date.now()).then(() => get('/next?_=' + +new Date)).then(goal)`, 3, 2},
-		{"the time in a path", `get('/api/' + Date.now().toString(36)).then(goal)`, 2, 1},
-		{"the page's age", `setTimeout(() => get('/api?t=' + performance.now()).then(goal), 70)`, 2, 1},
-		{"random numbers", `get('/api?' + [Math.random().toString(36), crypto.randomUUID(), crypto.getRandomValues(new Uint8Array(4))]).then(goal)`, 2, 1},
-		{"a time that differs in each round", `get('/a?_=' + (Date.now() + round)).then(() => get('/b/' + (Date.now() + round))).then(goal)`, 3, 2},
-		{"a fraction that differs in each round", `get('/api?' + (Math.random() / round)).then(goal)`, 2, 1},
-		{"a query that differs in each round", `get('/ad?' + round); get('/ad?x' + round); goal()`, 3, 6},
-		{"a query that depends on data", `get('/id').catch(() => 0).then(r => get('/api?' + !r).then(() => r && goal()))`, 3, 3},
-		{"long numbers that are names", `Promise.all([get('/api?id=1234567890123'), get('/api?id=1234567890124')]).then(goal)`, 2, 2},
-		{"a database", `indexedDB.open('a').onsuccess = goal`, 1, 0},
-		{"a transition", `add('<p id=p style="transition: opacity 4s" ontransitionend=goal()>x'); p.offsetTop; p.style.opacity = 0`, 1, 0},
-		{"a tween", `(function f(t) { t < 1000 ? requestAnimationFrame(f) : goal() })(0)`, 1, 0},
-		{"a pause in scrolling", `add('<p style="height:1000px">'); onscroll = () => setTimeout(goal, 1500)`, 1, 0},
-		{"a debounce", `const t = Date.now(); (function f() { Date.now() - t < 100 ? setTimeout(f, 100) : goal() })()`, 1, 0},
-		{"a late timer", `setTimeout(goal, 4500)`, 1, 0},
-		{"polling", `setInterval(() => get('/api?_=' + Date.now() + '&r=' + Math.random()).then(goal), 100)`, 2, 1},
-		{"retrying at once", `(function f() { get('/api').then(goal).finally(f) })()`, 2, 1},
-		{"an impatient page", `fetch('/api', {signal: AbortSignal.timeout(10)}).then(goal)`, 2, 1},
-		{"an answer that is never read", `fetch('/large').then(() => setTimeout(goal, 1000))`, 2, 1},
-		{"a gallery", `Promise.all([...Array(30).keys()].map(n => (new Image().src = '/img?n=' + n, get('/api?n=' + n)))).then(goal)`, 2, 60},
-		{"beacons", `navigator.sendBeacon('/b', 'x'); fetch('https://region1.google-analytics.com/g/collect?v=2'); add('<img src="/m/matomo.php?idsite=1">'); goal()`, 1, 0},
-		{"lazy content", `const then = () => get('/api?_=' + Date.now()).then(goal);` + lazy, 2, 1},
-		{"a pane that scrolls", `add('<div style="height:700px;overflow:auto" onscroll="this.scrollTop > 1000 && goal()"><p style="height:3000px"></div>')`, 1, 0},
-		{"an application that wants a network and a mouse", `navigator.onLine && matchMedia('(hover: hover)').matches && goal()`, 1, 0},
-		{"a dialog", `confirm('?') && goal()`, 1, 0},
-		{"a worker", `new Worker('/worker.js').onmessage = goal`, 3, 2},
-		{"a service worker", `navigator.serviceWorker.register('/sw.js').then(() => navigator.serviceWorker.ready).then(goal)`, 3, 3},
-		{"a frame of another site", `add('<iframe src="https://other.test/frame"></iframe>'); onmessage = goal`, 3, 2},
-		{"another site's API", `fetch('https://other.test/api', {headers: {'X-Key': 'k'}, credentials: 'include'}).then(goal)`, 2, 1},
+		{"the time in a query", `get('/api?_=' + Date.now()).then(() => get('/next?_=' + +new Date)).then(goal)`, 2},
+		{"the time in a path", `get('/api/' + Date.now().toString(36)).then(goal)`, 1},
+		{"the page's age", `setTimeout(() => get('/api?t=' + performance.now()).then(goal), 70)`, 1},
+		{"random numbers", `get('/api?' + [Math.random().toString(36), crypto.randomUUID(), crypto.getRandomValues(new Uint8Array(4))]).then(goal)`, 1},
+		{"a time that differs in each round", `get('/a?_=' + (Date.now() + round)).then(() => get('/b/' + (Date.now() + round))).then(goal)`, 2},
+		{"a fraction that differs in each round", `get('/api?' + (Math.random() / round)).then(goal)`, 1},
+		{"a query that differs in each round", `get('/ad?' + round); get('/ad?x' + round); goal()`, 2},
+		{"a query that depends on data", `get('/id').catch(() => 0).then(r => get('/api?' + !r).then(() => r && goal()))`, 2},
+		{"long numbers that are names", `Promise.all([get('/api?id=1234567890123'), get('/api?id=1234567890124')]).then(goal)`, 2},
+		{"a database", `indexedDB.open('a').onsuccess = goal`, 0},
+		{"a transition", `add('<p id=p style="transition: opacity 4s" ontransitionend=goal()>x'); p.offsetTop; p.style.opacity = 0`, 0},
+		{"a tween", `(function f(t) { t < 1000 ? requestAnimationFrame(f) : goal() })(0)`, 0},
+		{"a pause in scrolling", `add('<p style="height:1000px">'); onscroll = () => setTimeout(goal, 1500)`, 0},
+		{"a debounce", `const t = Date.now(); (function f() { Date.now() - t < 100 ? setTimeout(f, 100) : goal() })()`, 0},
+		{"a late timer", `setTimeout(goal, 4500)`, 0},
+		{"polling", `setInterval(() => get('/api?_=' + Date.now() + '&r=' + Math.random()).then(goal), 100)`, 1},
+		{"retrying at once", `(function f() { get('/api').then(goal).finally(f) })()`, 1},
+		{"an impatient page", `fetch('/api', {signal: AbortSignal.timeout(10)}).then(goal)`, 1},
+		{"an answer that is never read", `fetch('/large').then(() => setTimeout(goal, 1000))`, 1},
+		{"a gallery", `Promise.all([...Array(30).keys()].map(n => (new Image().src = '/img?n=' + n, get('/api?n=' + n)))).then(goal)`, 60},
+		{"beacons", `navigator.sendBeacon('/b', 'x'); fetch('https://region1.google-analytics.com/g/collect?v=2'); add('<img src="/m/matomo.php?idsite=1">'); goal()`, 0},
+		{"lazy content", `const then = () => get('/api?_=' + Date.now()).then(goal);` + lazy, 1},
+		{"a pane that scrolls", `add('<div style="height:700px;overflow:auto" onscroll="this.scrollTop > 1000 && goal()"><p style="height:3000px"></div>')`, 0},
+		{"an application that wants a network and a mouse", `navigator.onLine && matchMedia('(hover: hover)').matches && goal()`, 0},
+		{"a dialog", `confirm('?') && goal()`, 0},
+		{"a worker", `new Worker('/worker.js').onmessage = goal`, 2},
+		{"a service worker", `navigator.serviceWorker.register('/sw.js').then(() => navigator.serviceWorker.ready).then(goal)`, 3},
+		{"a frame of another site", `add('<iframe src="https://other.test/frame"></iframe>'); onmessage = goal`, 2},
+		{"another site's API", `fetch('https://other.test/api', {headers: {'X-Key': 'k'}, credentials: 'include'}).then(goal)`, 1},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			s := scripted(c.script)
@@ -172,8 +189,8 @@ func TestAwkwardPagesConverge(t *testing.T) {
 				.then(all => Promise.allSettled(all).then(() => Promise.all(all))))`)
 			s.live["https://other.test/frame"] = ok("text/html", `<script>setTimeout(() => fetch('/api?' + Math.random().toString(36)).then(() => parent.postMessage(1, '*')), 2000)</script>`)
 			result, rounds := s.crawl(t, b)
-			if !s.saved[home+"goal"] || rounds > c.rounds || len(s.saved) != c.urls+2 || result.Uncaptured != nil {
-				t.Errorf("after %d rounds the archive has %v, and lacks %v; want the goal and %d others after %d", rounds, s.saved, result.Uncaptured, c.urls, c.rounds)
+			if !s.saved[home+"goal"] || rounds > 1 || len(s.saved) != c.urls+2 || result.Uncaptured != nil {
+				t.Errorf("after %d rounds the archive has %v, and lacks %v; want the goal and %d others after one", rounds, s.saved, result.Uncaptured, c.urls)
 			}
 		})
 	}
@@ -186,7 +203,7 @@ func TestEndlessListsEnd(t *testing.T) {
 	for c := range maxVariants - 1 {
 		s.save(fmt.Sprint(home, "api?after=", c))
 	}
-	if got, rounds := s.crawl(t, b); rounds != 2 || !strings.HasSuffix(got.Cut, fmt.Sprint("GET ", home, "api?after=", maxVariants)) {
+	if got, rounds := s.crawl(t, b); rounds != 1 || !strings.HasSuffix(got.Cut, fmt.Sprint("GET ", home, "api?after=", maxVariants)) {
 		t.Errorf("a cursor: %v after %d rounds", got, rounds)
 	}
 
@@ -252,9 +269,9 @@ func TestTheResultDescribesTheFinalPage(t *testing.T) {
 		Routes:     []string{home + "#/route", home + "app#!x"},
 		Uncaptured: []string{"POST " + home + "graphql", "WebSocket wss://site.test/socket"},
 		Forward:    home + "elsewhere", Misled: true,
-		Pictures: 1, ShownBytes: max(got.ShownBytes, 1),
-		Sketch: got.Sketch,
-		CPU:    max(got.CPU, 1),
+		Answered: 1,
+		Sketch:   got.Sketch,
+		CPU:      max(got.CPU, 1),
 	}
 	if len(got.Sketch) == 0 {
 		t.Error("the page has no sketch")
@@ -367,7 +384,7 @@ func TestAHostilePageIsStoppedAndTheNextRenders(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			b := start(t, Config{})
 			usual := b.config
-			b.config = Config{usual.Program, "", cmp.Or(c.config.CPU, usual.CPU), cmp.Or(c.config.Time, usual.Time), cmp.Or(c.config.MemoryBytes, usual.MemoryBytes)}
+			b.config = Config{usual.Program, "", cmp.Or(c.config.CPU, usual.CPU), cmp.Or(c.config.Time, usual.Time), cmp.Or(c.config.MemoryBytes, usual.MemoryBytes), MaxBatches}
 			got, err := b.Render(t.Context(), Page{URL: home, Captured: captured}, scripted(c.script))
 			t.Logf("after %v of CPU: %v", got.CPU, err)
 			if !errors.Is(err, ErrPage) || !strings.Contains(err.Error(), c.want) {

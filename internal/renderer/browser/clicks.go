@@ -34,16 +34,15 @@ var (
 type reader struct {
 	*tab
 	tour
-	frames      []*frame // The first is the page's own.
-	present     []*control
-	url         string // that the page shows
-	listed      int64  // the navigations that frames has followed
-	reloads     int
-	decoys      int
-	awaitsChain bool
-	awaitsForm  bool
-	texts       map[uint32]bool // see hasNewText
-	loadedWith  cookies.List    // before the first click
+	frames     []*frame // The first is the page's own.
+	present    []*control
+	url        string // that the page shows
+	listed     int64  // the navigations that frames has followed
+	reloads    int
+	decoys     int
+	awaitsForm bool
+	texts      map[uint32]bool // see hasNewText
+	loadedWith cookies.List    // before the first click
 }
 
 // click works the controls of a page that has been loaded.
@@ -56,28 +55,20 @@ func (t *tab) click() {
 		case c == nil && !reload: // Some may have been out of reach.
 			t.requests.leaveUnclicked(slices.ContainsFunc(r.all, func(c *control) bool { return c.isDue() && c.mayMatter() && c.clicks == 0 && c.family.fruit > 0 }))
 			return
-		case c != nil && r.leavesToNextRound(c):
+		case c != nil && c.rank == rankChange && len(r.page.Earlier) == 0 && r.requests.awaits(): // It is clicked only for the warning, which the next load gives.
 			return
-		case clicks == maxClicks || t.hasUsed(0.5):
+		case clicks >= t.requests.list.bound(maxClicks, batchClicks) || t.hasUsed(0.5):
 			t.requests.leaveUnclicked(slices.ContainsFunc(r.all, func(c *control) bool { return c.isDue() && c.mayMatter() }))
 			return
 		case c != nil:
 			r.press(c)
+			r.reportList()
 		case r.reloads < maxReloads:
 			r.startOver()
 		default:
 			t.requests.leaveUnclicked(slices.ContainsFunc(r.all, func(c *control) bool { return c.isDue() && c.mayMatter() && c.detours == 0 }))
 		}
 	}
-}
-
-// leavesToNextRound puts links off until a chain's last round. A change is clicked only for the warning, which a first round seldom gives.
-func (r *reader) leavesToNextRound(c *control) bool {
-	if c.rank == rankChange && len(r.page.Earlier) == 0 {
-		awaits, _ := r.requests.awaits()
-		return awaits
-	}
-	return c.stage() > rankRetreat && r.awaitsChain
 }
 
 // begin takes stock of a page that has just been loaded.
@@ -164,8 +155,8 @@ func (r *reader) press(c *control) {
 	}
 	r.clicked(c, o)
 	r.take(seen, false)
-	if waits && c.stage() == rankRetreat {
-		_, r.awaitsChain = r.requests.awaits()
+	if o.fruitful && !o.left && !misled && p != changesSite && len(effects.documents) > 0 {
+		r.requests.learnPager(c)
 	}
 	switch reloads := r.depart(c, p, from, notice); {
 	case reloads && (p == showsContent || p == unknown && notice.isAlone) && r.reloads < maxReloads:

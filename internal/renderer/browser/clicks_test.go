@@ -21,16 +21,20 @@ func clickThrough(t *testing.T, b *Browser, clicks, body string) (fetched []stri
 		Takes:   func(url string, _ crawl.Hop) bool { return !strings.Contains(url, "excluded") },
 		AtSeeds: func(url string) bool { return strings.HasPrefix(url, home) },
 	}
-	for round, again := 0, true; again; round++ {
-		var err error
-		if last, err = b.Render(t.Context(), page, s); err != nil || round == MaxRounds {
-			t.Fatalf("round %d: %v", round, err)
-		}
-		again, page.Earlier = slices.ContainsFunc(last.Missed, func(m Miss) bool { return m.Again }), last.Earlier
-		for _, miss := range last.Missed {
+	fetch := func(misses []Miss) {
+		for _, miss := range misses {
 			s.save(miss.URL)
 			fetched = append(fetched, strings.TrimPrefix(strings.TrimPrefix(miss.URL, home), "https://"))
 		}
+	}
+	page.Wait = func(w Wait) error { fetch(w.Missed); return nil }
+	for round, again := 0, true; again; round++ {
+		var err error
+		if last, err = b.Render(t.Context(), page, s); err != nil || round == maxLoads {
+			t.Fatalf("round %d: %v", round, err)
+		}
+		again, page.Earlier = slices.ContainsFunc(last.Missed, func(m Miss) bool { return m.Again }), last.Earlier
+		fetch(last.Missed)
 	}
 	slices.Sort(fetched)
 	return fetched, last

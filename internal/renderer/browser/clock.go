@@ -25,6 +25,7 @@ func (t *tab) run(steps ...time.Duration) {
 		if rests := t.await(t.idle); !rests && i == len(steps)-1 || t.requests.distinct() > asked && len(steps) < maxSteps {
 			steps = append(steps, stepTime)
 		}
+		t.countBatches()
 	}
 }
 
@@ -45,6 +46,7 @@ func (t *tab) advance(budget time.Duration) {
 			return
 		case <-time.After(5 * poll):
 		}
+		t.countBatches() // A page may go from batch to batch while its clock stands still.
 		// A request whose answer the page never reads would stop the clock for good.
 		if stalled++; !t.idle() {
 			stalled = 0
@@ -105,8 +107,14 @@ const unknownMethod = -32601 // in JSON-RPC
 // idle reports whether nothing is on its way, however busy the machine is. It looks twice, since
 // work passes between threads meanwhile, and then makes sure that no request lay in the pipe.
 func (t *tab) idle() bool {
+	t.requests.unlessStill(func() {})
+	return t.requests.open.Load() == 0 && t.rests() && t.requests.open.Load() == 0
+}
+
+// rests is idle, but for the requests that we have yet to answer.
+func (t *tab) rests() bool {
 	events := t.events.Load()
-	if t.requests.open.Load() > 0 || t.jail.busy() || t.jail.busy() {
+	if t.jail.busy() || t.jail.busy() {
 		return false
 	}
 	do(t, "", browser.GetVersion, cdp.Empty{})

@@ -155,8 +155,17 @@
     stale = false;
     present = new Map();
     const fresh = [];
+    let more = false;
     const repeats = new Map();
-    const all = find().map((e) => [e, family(e)]);
+    let usable = find();
+    if (usable.length > 2000) { // A long list's button lies behind all its links, and behind its items' own buttons.
+      const buttons = usable.filter((e) => !address(e));
+      const kept = new Set([...buttons.slice(-1000), ...usable.slice(-200)]);
+      for (const e of usable) if (kept.size < 2000) kept.add(e);
+      more = buttons.some((e) => !kept.has(e));
+      usable = usable.filter((e) => kept.has(e));
+    }
+    const all = usable.map((e) => [e, family(e)]);
     const shown = all.filter(([e]) => address(e)).length < FEW_LINKS ? body().innerText : "";
     smallPage = shown.length < LITTLE_TEXT ? " " + shown : "";
     for (const [e, kin] of all) {
@@ -169,9 +178,9 @@
         const peers = address(e) && e.role !== "tab" ? [] : all.filter(([other, its]) => its === kin && (near === body() || lineage(other, 3)[2] === near) && areAlike(e, other)).map(([other]) => other);
         fresh.push({ number: numbers.size, key, family: kin, ...describe(e, peers) });
       }
-      if (present.set(numbers.get(key), e).size === 2000) break;
+      present.set(numbers.get(key), e);
     }
-    return { fresh, present: [...present.keys()], more: all.slice(2000).some(([e]) => !address(e)) };
+    return { fresh, present: [...present.keys()], more };
   };
 
   const isItem = (e) => e && !is(e, "p,br,button,input,:has(input),a:not([class])") && e.previousElementSibling && sort(e.previousElementSibling) === sort(e) && !first(e, ":scope > button:only-child");

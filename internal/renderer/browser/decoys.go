@@ -38,7 +38,7 @@ func (r *reader) settleWants(c *control, p purpose) (waits, misled bool) {
 			}
 			misled = misled || used != ignored && w.isCall()
 			least, ok := r.requests.proofOf(w, c, p)
-			r.requests.rule(w, ok && used.reaches(least) && (least == ignored || !w.isCall() || !r.isReceipt(c, w.URL, used, least)), c.clicks > 0 || c.via != nil)
+			r.requests.rule(w, ok && used.reaches(least) && (least == ignored || !w.isCall() || !r.isReceipt(c, w.URL, used, least)))
 		}
 		if len(marks) > 0 && (misled || p != showsContent) {
 			r.requests.forget(r.requests.takeWants()...)

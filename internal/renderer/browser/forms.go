@@ -3,7 +3,7 @@ package browser
 // This file sends the only forms that a crawl sends, and only under posts: all. They are a pager's and a notice's (notices.go).
 //
 // Chromium itself still submits none. forms.js says what a form would have sent, and that request is missed like any other.
-// Once the crawl has saved the answer, the form's frame is taken there, and the tour goes on. So each page of a list costs a round.
+// Once the crawl has saved the answer, the form's frame is taken there, and the tour goes on.
 
 import (
 	"cmp"
@@ -102,17 +102,17 @@ func (r *reader) post(f *form, isAllowed func(url string) bool) (url string, ans
 func (r *requests) loadForm(ctx context.Context, url string, details crawl.Details) response {
 	var res *resource
 	r.locked(func() {
-		if res = r.resourceFor(ctx, request{ResourceType: "Document"}, url, details, true); res != nil {
-			res.Again, res.Used, res.Chained, res.doubtful = true, true, true, false
+		if res = r.resourceFor(request{ResourceType: "Document"}, url, details, true); res != nil {
+			res.Again, res.Used, res.doubtful = true, true, false
 		}
 	})
 	if res == nil {
 		return response{}
 	}
-	return res.load()
+	return r.obtain(ctx, request{ResourceType: "Document"}, res)
 }
 
-// turnPage follows a pager's form. If the answer is yet to come, the tour ends, since the next form is to be sent from that answer.
+// turnPage follows a pager's form. If the page has had to go on without the answer, the tour ends, since the next form is to be sent from that answer.
 func (r *reader) turnPage(c *control, f *form) {
 	if f.Method != "post" {
 		r.requests.follow(f.link())
@@ -168,9 +168,7 @@ func (r *reader) hasNewText(f *frame) bool {
 // awaitsFrame reports whether the document to which a frame was last led is yet to be saved, as after a form's redirect.
 func (r *requests) awaitsFrame(id cdp.FrameID) (awaits bool) {
 	r.locked(func() {
-		if res := r.documents[id]; res != nil && res.missed {
-			awaits, res.Chained = true, true
-		}
+		awaits = r.documents[id] != nil && r.documents[id].missed
 	})
 	return awaits
 }

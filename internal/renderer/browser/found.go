@@ -42,7 +42,6 @@ func (r *requests) search(ctx context.Context, documents []*document, selectors 
 		if err != nil {
 			continue
 		}
-		r.found.ShownBytes += len(doc.HTML)
 		source := links.Document{
 			URL: base, ContentType: "text/html; charset=utf-8", QueriesIn: doc.Charset, Body: []byte(doc.HTML), ObeyNofollow: r.page.ObeyNofollow, Proceed: func() bool { return room >= 0 && ctx.Err() == nil },
 		}

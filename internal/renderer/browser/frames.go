@@ -142,7 +142,11 @@ func (r *reader) isNewLink(s sight) bool { return s.Link != "" && r.byKey[s.Key]
 
 // take adds sights to the tour. Those that a decoy has made are not clicked.
 func (r *reader) take(seen []sight, madeUp bool) {
-	for _, s := range seen[:min(len(seen), max(0, 2*maxControls-len(r.all)))] {
+	for _, s := range seen {
+		// A long list's links must leave room for its pager.
+		if n := len(r.all); r.byKey[s.Key] == nil && n >= 2*maxControls && (s.Link != "" || n >= r.requests.list.bound(2*maxControls, batchControls)) {
+			continue
+		}
 		c, isNew := r.meet(s.description)
 		if s.frame.controls == nil {
 			s.frame.controls = map[int]*control{}

@@ -109,6 +109,22 @@ func (j *jail) verify() error {
 
 func (j *jail) kill() { j.first.Process.Kill() }
 
+// freeze stops the browser's processes, or lets them go on.
+func (j *jail) freeze(frozen bool) {
+	signal := unix.SIGCONT
+	if frozen {
+		signal = unix.SIGSTOP
+	}
+	for _, folder := range j.processes() {
+		if process := open(unix.AT_FDCWD, folder); process >= 0 {
+			if !strings.HasSuffix(folder, "/1") { // It only waits.
+				_ = unix.PidfdSendSignal(process, signal, nil, 0) // The process may have ended.
+			}
+			unix.Close(process)
+		}
+	}
+}
+
 // close returns when no process of the jail is left.
 func (j *jail) close() {
 	j.kill()

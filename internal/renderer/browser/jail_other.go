@@ -23,5 +23,6 @@ func (*jail) usage() usage         { return usage{} }
 func (*jail) hasManyThreads() bool { return false }
 func (*jail) busy() bool           { return false }
 func (*jail) lastWords() string    { return "" }
+func (*jail) freeze(bool)          {}
 func (*jail) kill()                {}
 func (*jail) close()               {}

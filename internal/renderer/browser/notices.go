@@ -124,7 +124,7 @@ func (r *reader) judgeReload(c *control, n notice) {
 		return
 	}
 	if !slices.Contains(r.present, c) { // A wall's script may hide the notice too, but then it has nothing else to show.
-		if awaits, _ := r.requests.awaits(); awaits || c.rank != rankAssent || !n.isBare || !r.beside(0).isBare() {
+		if r.requests.awaits() || c.rank != rankAssent || !n.isBare || !r.beside(0).isBare() {
 			return
 		}
 		n.isAlone = false // or a page that is only a picture would warn

@@ -2,7 +2,7 @@
 (seed, ...additions) => {
   const captured = seed * 1000;
 
-  // Chance is the same in every round. It is also what pywb gives the page in replay, so URLs that contain it are found there.
+  // Chance is the same in every load. It is also what pywb gives the page in replay, so URLs that contain it are found there.
   const random = () => (seed = (seed * 9301 + 49297) % 233280) / 233280;
   Math.random = random;
   Crypto.prototype.getRandomValues = (array) => {

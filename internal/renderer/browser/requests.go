@@ -27,11 +27,11 @@ import (
 	"github.com/harborlight/fairshare/internal/web/signin"
 )
 
-// The bounds of one render.
+// The bounds of one render. A list adds to some: see lists.go.
 const (
 	MaxLinks     = 100_000
 	maxURLs      = 2000     // that it asks for, and routes. It may ask for as many leaves besides.
-	maxVariants  = 100      // queries of one path, as for the pages of an endless list, and repeats of one query. Leaves are free.
+	maxVariants  = 100      // queries of one path since the latest batch, and repeats of one query. Leaves are free.
 	maxExamples  = 10       // of what is not fetched
 	maxBodyBytes = 32 << 20 // Of a larger response the page gets the beginning. All together may have four times as much.
 
@@ -77,7 +77,12 @@ type resource struct {
 	refused    bool   // It has failed to show that.
 	moot       bool   // If it stays doubtful, it is worth no warning.
 	wire       string // the mark of its tripwire, if it must pass one
-	load       func() response
+	own        string // its name in this load
+	noted      bool   // see remember
+	waitedFor  string // the miss for which the page has last waited
+
+	loading sync.Mutex // held by the request that reads it, or waits for it
+	answer  atomic.Pointer[response]
 }
 
 // An identity tells resources apart. A page may ask its own URL for data.
@@ -116,6 +121,7 @@ func (a response) size() int {
 
 // requests answers one render's requests, and collects what it finds.
 type requests struct {
+	tab     *tab
 	page    Page
 	archive Archive
 	stop    context.CancelCauseFunc
@@ -127,31 +133,37 @@ type requests struct {
 	bytesRead     int           // guarded by decoding
 	bytesSent     atomic.Int64
 
-	mu        sync.Mutex
-	navigated bool
-	lacks     bool          // Its scripts have gone without something that a visitor's would get.
-	choked    bool          // A script has tried to read markup as JSON.
-	leaves    int           // among the resources
-	lastGoal  string        // where the page has last tried to go by itself
-	ran       time.Duration // on its clock, before the present step
-	leftLate  bool          // It could be read before it first tried to leave.
-	resources map[identity]*resource
-	asked     map[string]bool // their keys
-	order     []*resource
-	variants  map[string]int // by path
-	linked    map[Link]bool
-	routes    map[string]bool
-	tripped   map[string]bool           // by the marks of the tripwires that were laid
-	documents map[cdp.FrameID]*resource // the latest of each frame
-	posted    *posted
-	refusals  int // the requests and forms that no crawl of this kind sends
-	found     Result
+	mu         sync.Mutex
+	navigated  bool
+	lacks      bool          // Its scripts have gone without something that a visitor's would get.
+	choked     bool          // A script has tried to read markup as JSON.
+	leaves     int           // among the resources
+	lastGoal   string        // where the page has last tried to go by itself
+	ran        time.Duration // on its clock, before the present step
+	leftLate   bool          // It could be read before it first tried to leave.
+	resources  map[identity]*resource
+	asked      map[string]bool // their keys
+	order      []*resource
+	variants   map[string]int // by path
+	linked     map[Link]bool
+	routes     map[string]bool
+	tripped    map[string]bool           // by the marks of the tripwires that were laid
+	documents  map[cdp.FrameID]*resource // the latest of each frame
+	posted     *posted
+	refusals   int // the requests and forms that no crawl of this kind sends
+	found      Result
+	answered   int             // resources
+	notedBytes int             // of found.Earlier
+	called     map[string]bool // the shapes of the requests that may be batches
+	list       list
 	sitesCookies
 	doubts
+	waits
 }
 
 func newRequests(page Page, archive Archive, stop context.CancelCauseFunc) *requests {
 	return &requests{
+		found: Result{Earlier: slices.Clone(page.Earlier)}, notedBytes: len(strings.Join(page.Earlier, "")), called: map[string]bool{},
 		page: page, earlier: page.earlier(), archive: archive, stop: stop, readers: make(chan struct{}, 16), sitesCookies: page.sessionsCookies(),
 		documents: map[cdp.FrameID]*resource{}, resources: map[identity]*resource{}, asked: map[string]bool{}, variants: map[string]int{}, linked: map[Link]bool{}, routes: map[string]bool{}, tripped: map[string]bool{},
 	}
@@ -255,7 +267,7 @@ func (r *requests) decide(ctx context.Context, q request, mainFrame bool) func()
 		return empty(http.StatusNoContent)
 	}
 	prompted := r.isPrompted(q, url)
-	res := r.resourceFor(ctx, q, url, details, prompted)
+	res := r.resourceFor(q, url, details, prompted)
 	if res == nil {
 		return func() response { return response{toCome: true} }
 	} else if q.ResourceType == "Document" {
@@ -274,31 +286,31 @@ func (r *requests) decide(ctx context.Context, q request, mainFrame bool) func()
 		return nil
 	}
 	if res.doubtful = res.doubtful && prompted; prompted {
-		return func() response { return r.loadPrompted(q, res, routed) }
+		return func() response { return r.loadPrompted(ctx, q, res, routed) }
 	}
-	return res.load
+	return func() response { return r.obtain(ctx, q, res) }
 }
 
 // resourceFor returns nil if the page has no room for another. It needs r.mu.
-func (r *requests) resourceFor(ctx context.Context, q request, url string, details crawl.Details, prompted bool) *resource {
+func (r *requests) resourceFor(q request, url string, details crawl.Details, prompted bool) *resource {
 	key, asScript := r.page.keyOf(url, details), apart(url, details)
 	id := identity{key, asScript.Get(crawl.Apart)}
 	if res := r.resources[id]; res != nil || !r.takeRoom(q) {
 		return res
 	}
 	res := &resource{Miss: Miss{URL: url, Details: details}, key: key, apart: asScript, doubtful: true}
-	own := res.Name()
-	if res.name = cmp.Or(r.earlier[key], own); details.Get(crawl.Method) == "" {
+	res.own = res.Name()
+	if res.name = cmp.Or(r.earlier[key], res.own); details.Get(crawl.Method) == "" {
 		res.URL = res.name
 	}
 	if !q.isLeaf() {
 		r.variants[path(url)]++
 		res.surplus = r.variants[path(url)] > maxVariants
+		r.countRepeat(q, url)
 	}
 	if !prompted && r.page.seemsToRead(q, url) {
 		res.wire = wireOf(url, details)
 	}
-	res.load = sync.OnceValue(func() response { return r.load(ctx, res, own) })
 	r.resources[id], r.asked[key], r.order = res, true, append(r.order, res)
 	return res
 }
@@ -306,16 +318,16 @@ func (r *requests) resourceFor(ctx context.Context, q request, url string, detai
 // takeRoom counts leaves apart, so that a gallery leaves its scripts their data.
 func (r *requests) takeRoom(q request) bool {
 	switch isLeaf := q.isLeaf(); {
-	case isLeaf && r.leaves < maxURLs:
+	case isLeaf && r.leaves < r.list.bound(maxURLs, batchLeaves):
 		r.leaves++
-	case isLeaf, len(r.resources)-r.leaves == maxURLs:
+	case isLeaf, len(r.resources)-r.leaves >= r.list.bound(maxURLs, batchURLs):
 		r.found.cut("it asks for more than %d URLs", maxURLs)
 		return false
 	}
 	return true
 }
 
-func (r *requests) load(ctx context.Context, res *resource, own string) (answer response) {
+func (r *requests) load(ctx context.Context, res *resource) (answer response) {
 	r.reading.Add(1)
 	defer r.reading.Add(-1)
 	r.readers <- struct{}{}
@@ -323,7 +335,8 @@ func (r *requests) load(ctx context.Context, res *resource, own string) (answer 
 	if ctx.Err() != nil {
 		return answer
 	}
-	names := slices.Compact([]string{res.name, own})
+	var names []string
+	r.locked(func() { names = slices.Compact([]string{res.name, res.own}) })
 	if res.apart != "" {
 		names = slices.Insert(names, 0, Miss{URL: res.URL, Details: res.apart}.Name())
 	}
@@ -336,6 +349,7 @@ func (r *requests) load(ctx context.Context, res *resource, own string) (answer 
 				}
 				res.gotPage = res.apart != "" && i > 0 && answer.status/100 == 2 && strings.Contains(answer.header.Get("Content-Type"), "html")
 				res.gotOthers = i > 0 && needsOwnAnswer(res.apart, res.gotPage)
+				r.answered++
 			})
 			r.noteCookies(answer)
 			break
@@ -348,7 +362,7 @@ func (r *requests) load(ctx context.Context, res *resource, own string) (answer 
 	case errors.Is(err, ErrMissing):
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		if res.missed = true; res.wire != "" {
+		if res.missed = true; res.wire != "" && !r.tripped[res.wire] {
 			answer = r.tripwire(res.wire)
 		}
 		answer.toCome = true
@@ -440,7 +454,7 @@ func (p Page) fulfil(q request, answer response) fetch.FulfillRequestParams {
 	return params
 }
 
-// awaitPictures gives the page another round for those that are still to come. Their stand-ins may hide an error for which a script waits.
+// awaitPictures has the page loaded again for those that it has not waited for, since it began to listen only later. Their stand-ins may hide an error for which a script waits.
 func (r *requests) awaitPictures() {
 	r.mu.Lock()
 	defer r.mu.Unlock()

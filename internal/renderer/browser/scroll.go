@@ -53,8 +53,8 @@ func (t *tab) scrollFrame(f *frame, withWindow bool) {
 		}
 		if !step.Moved {
 			return
-		} else if t.screens == maxAllScreens {
-			t.requests.cut("it is longer than %d screens", maxAllScreens)
+		} else if t.screens >= t.requests.list.bound(maxAllScreens, batchScreens) {
+			t.requests.cut("it is longer than %d screens", t.screens)
 			return
 		}
 		if step.Heard {
@@ -63,6 +63,7 @@ func (t *tab) scrollFrame(f *frame, withWindow bool) {
 			t.run(stepTime)
 		}
 		asked = t.requests.useful() > useful
+		t.reportList()
 	}
 }
 

@@ -32,6 +32,13 @@ func (s *realSite) save(url string) {
 	s.saved.Store(url, wire.Bytes())
 }
 
+func (s *realSite) wait(w Wait) error {
+	for _, miss := range w.Missed {
+		s.save(miss.URL)
+	}
+	return nil
+}
+
 func (s *realSite) Open(_ context.Context, url string) (io.ReadCloser, error) {
 	if wire, ok := s.saved.Load(url); ok {
 		return io.NopCloser(bytes.NewReader(wire.([]byte))), nil
@@ -66,9 +73,9 @@ func renderAll(b *testing.B, browser *Browser, site sites.Site, archive *realSit
 	var renders, mostRounds float64
 	for _, page := range site.Pages {
 		var earlier []string
-		for round, again := 1, true; again && round <= MaxRounds; round++ {
+		for round, again := 1, true; again && round <= maxLoads; round++ {
 			began := time.Now()
-			result, err := browser.Render(b.Context(), Page{URL: page.URL, Captured: captured, Earlier: earlier}, archive)
+			result, err := browser.Render(b.Context(), Page{URL: page.URL, Captured: captured, Earlier: earlier, Wait: archive.wait, Takes: takesAll}, archive)
 			if err != nil {
 				b.Error(page.URL, err)
 			}

@@ -89,6 +89,7 @@ func newTab(ctx context.Context, b *Browser, p Page, archive Archive) *tab {
 	t := &tab{Browser: b, page: p, window: &window{}, askers: map[cdp.FrameID]bool{}, expired: make(chan struct{}, 1)}
 	t.ctx, t.stop = context.WithCancelCause(ctx)
 	t.requests = newRequests(p, archive, t.stop)
+	t.requests.tab = t
 	t.cpuBefore = b.jail.usage().cpu
 	t.spare = context.AfterFunc(t.ctx, b.jail.kill)
 	t.tasks.Go(t.watch)
@@ -113,12 +114,11 @@ func (t *tab) watch() {
 	const tick = 50 * time.Millisecond
 	commands, still := int64(0), 0
 	progress, hung := int64(0), time.Duration(0)
-	// Ticks are counted, so that time in which the whole machine stood still is not held against the page.
-	for wait.Sleep(t.ctx, tick) {
+	look := func() {
 		if t.requests.reading.Load() == 0 {
 			t.spent.Add(int64(tick))
 		}
-		if now := t.commands.Load(); now != commands || !t.requests.holdsAny() || t.jail.busy() {
+		if now := t.commands.Load(); now != commands || !t.requests.holdsAny() || t.requests.reading.Load() > 0 || t.jail.busy() {
 			commands, still = now, 0
 		} else if still++; still == 4 { // The page must be waiting for a synchronous request.
 			t.requests.failHeld(t.ctx, t.tools)
@@ -129,9 +129,13 @@ func (t *tab) watch() {
 		} else if hung += tick; hung > maxHang {
 			t.die("it neither works nor answers")
 		}
-		if t.measure(); float64(t.spent.Load()) > overrun*float64(t.config.Time) {
+		if t.measure(); float64(t.timeUsed()) > overrun*float64(t.config.Time) {
 			t.fail(fmt.Sprintf("it took more than %v", t.config.Time))
 		}
+	}
+	// Ticks are counted, so that time in which the whole machine stood still is not held against the page.
+	for wait.Sleep(t.ctx, tick) {
+		t.requests.unlessStill(look)
 	}
 }
 
@@ -148,7 +152,7 @@ func (t *tab) measure() {
 	switch t.cpu.Store(int64(cpu)); {
 	case used.stopped: // The others may keep busy until the time is up, which would be held against the page.
 		t.die("one of its processes is stopped")
-	case float64(cpu) > overrun*float64(t.config.CPU):
+	case float64(t.cpuUsed()) > overrun*float64(t.config.CPU):
 		t.fail(fmt.Sprintf("it used more than %v of CPU", t.config.CPU))
 	case used.memoryBytes > t.config.MemoryBytes:
 		t.fail(fmt.Sprintf("it used more than %d MiB of memory", t.config.MemoryBytes>>20))
@@ -162,14 +166,14 @@ func (t *tab) intercept() { do(t, "", fetch.Enable, fetch.EnableParams{}) }
 
 // close ends the render, and returns why it failed. If it did, the jail is dead or dying.
 func (t *tab) close() error {
-	t.measure()
+	t.requests.unlessStill(t.measure)
 	t.putAway()
 	// Requests of the page may still be on their way. They belong to this interception, so the next render hears none of them.
 	do(t, "", fetch.Disable, cdp.Empty{})
 	t.mu.Lock()
 	t.closed = true
 	t.mu.Unlock()
-	t.measure()
+	t.requests.unlessStill(t.measure)
 	var err error
 	if !t.spare() {
 		err = context.Cause(t.ctx)
@@ -188,7 +192,7 @@ func (t *tab) close() error {
 var failedSocket = regexp.MustCompile(`^WebSocket connection to '([^']*)'`)
 
 func (t *tab) onEvent(event *cdproto.Message) {
-	if t.heard.Add(int64(len(event.Params))) > maxHeardBytes {
+	if t.heard.Add(int64(len(event.Params))) > int64(t.requests.list.bound(maxHeardBytes, batchHeardBytes)) {
 		t.fail(fmt.Sprintf("its requests and messages had more than %d MiB", maxHeardBytes>>20))
 		return
 	}
@@ -198,7 +202,7 @@ func (t *tab) onEvent(event *cdproto.Message) {
 		if json.Unmarshal(event.Params, &request) == nil && !slices.Contains(t.ended, request.FrameID) {
 			t.askers[request.FrameID] = true
 			t.noteDocument(request)
-			if !t.leaving.Load() { // Requests are counted in their order, so that each round cuts off the same ones.
+			if !t.leaving.Load() { // Requests are counted in their order, so that each load cuts off the same ones.
 				t.react(t.requests.admit(t.ctx, request, request.FrameID == t.frame, t.tools))
 			}
 		}
@@ -210,6 +214,7 @@ func (t *tab) onEvent(event *cdproto.Message) {
 		t.announce(event.Params)
 	case page.JavascriptDialogOpening.Method:
 		t.dialogs.Add(1)
+		t.requests.locked(func() { t.requests.askedYes = true })
 		t.react(func() {
 			t.tools.call(t.ctx, t.session, page.HandleJavaScriptDialog.Method, page.HandleJavaScriptDialogParams{Accept: true}, nil)
 		})
@@ -237,7 +242,7 @@ func (t *tab) onEvent(event *cdproto.Message) {
 func (t *tab) react(task func()) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.events.Add(1) > maxEvents {
+	if t.events.Add(1) > int64(t.requests.list.bound(maxEvents, batchEvents)) {
 		t.fail(fmt.Sprintf("it made more than %d requests or dialogs", maxEvents))
 	} else if !t.closed {
 		t.tasks.Go(task)
@@ -266,7 +271,16 @@ func (t *tab) runLoaded() {
 
 // hasUsed reports whether the page has had so much of its CPU, or all its time.
 func (t *tab) hasUsed(part float64) bool {
-	return t.ctx.Err() != nil || float64(t.cpu.Load()) >= part*float64(t.config.CPU) || time.Duration(t.spent.Load()) >= t.config.Time
+	return t.ctx.Err() != nil || float64(t.cpuUsed()) >= part*float64(t.config.CPU) || t.timeUsed() >= t.config.Time
+}
+
+// cpuUsed and timeUsed are what counts against the page's bounds.
+func (t *tab) cpuUsed() time.Duration {
+	return time.Duration(t.cpu.Load() - t.requests.list.cpuBack.Load())
+}
+
+func (t *tab) timeUsed() time.Duration {
+	return time.Duration(t.spent.Load() - t.requests.list.timeBack.Load())
 }
 
 // mayGoOn is asked before each step that the page needs, so a refusal cuts the render short.

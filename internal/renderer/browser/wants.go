@@ -28,6 +28,9 @@ type doubts struct {
 	frames   map[cdp.FrameID]int // the click during which each made its first request
 	shapes   map[string]bool     // of the requests that are beyond doubt
 
+	gotten []string       // the shapes of the calls that the archive has answered during the present click
+	paged  map[pager]bool // see learnPager
+
 	held       []request // They get no answer, since a failure might take other controls off the page.
 	blocked    []request // were held, and have failed since the page stood still
 	ignoresAny bool      // Nor do others, ever.
@@ -39,7 +42,7 @@ type doubts struct {
 // isPrompted reports whether a click may be the reason for a request. What a new frame loads is that frame's own affair.
 func (d *doubts) isPrompted(q request, url string) bool {
 	if d.frames == nil {
-		d.frames, d.shapes = map[cdp.FrameID]int{}, map[string]bool{}
+		d.frames, d.shapes, d.paged = map[cdp.FrameID]int{}, map[string]bool{}, map[pager]bool{}
 	}
 	if _, known := d.frames[q.FrameID]; !known {
 		d.frames[q.FrameID] = -1 // It is a worker, or a frame that a script has written.
@@ -78,10 +81,13 @@ func (r *requests) locked(f func()) {
 }
 
 // loadPrompted keeps a router from showing another page, since that asks for no more than it will in its own render.
-func (r *requests) loadPrompted(q request, res *resource, routed bool) response {
-	answer := res.load()
+func (r *requests) loadPrompted(ctx context.Context, q request, res *resource, routed bool) response {
+	answer := r.obtain(ctx, q, res)
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if c := r.pressed; c != nil && q.isCall() && !res.missed && answer.status/100 == 2 {
+		r.gotten = append(r.gotten[:min(len(r.gotten), maxVariants)], shape(res.URL))
+	}
 	if res.missed {
 		r.wants = append(r.wants, want{q, res})
 	}
@@ -95,7 +101,10 @@ func (r *requests) loadPrompted(q request, res *resource, routed bool) response 
 }
 
 func (r *requests) beginClick(c *control) {
-	r.locked(func() { r.clicking, r.clicks, r.pressed, r.routedBy = true, r.clicks+1, c, "" })
+	r.locked(func() {
+		r.clicking, r.clicks, r.pressed, r.routedBy = true, r.clicks+1, c, ""
+		r.gotten, r.askedYes = nil, false
+	})
 }
 
 func (r *requests) routerData() (name string) {
@@ -169,24 +178,56 @@ func (r *requests) useSeen(q request, mark string) use {
 }
 
 // rule says whether a want is content. A refusal stands, since the page may try again while another control is clicked.
-func (r *requests) rule(w want, isContent, chained bool) {
+func (r *requests) rule(w want, isContent bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if w.refused = w.refused || !isContent; w.doubtful && !w.refused {
-		w.doubtful, w.Chained = false, chained
+		w.doubtful = false
 	}
 }
 
-// awaits reports whether the page has missed something that will bring another round, and whether a click that followed others has.
-func (r *requests) awaits() (some, chain bool) {
+// A pager is a family of controls that turn a list's pages, with the shape of the call that they make.
+type pager struct {
+	*family
+	shape string
+}
+
+// learnPager takes a click that has shown something new. If that came from the archive, the list's further batches need no decoy.
+func (r *requests) learnPager(c *control) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, res := range r.order {
-		if res.missed && !res.doubtful && res.Again && (!some || res.Chained && !chain) && r.page.Takes(res.URL, crawl.HopEmbed) {
-			some, chain = true, res.Chained
+	for _, shape := range r.gotten {
+		if c.turnsPage() && len(r.paged) < maxURLs {
+			r.paged[pager{c.family, shape}] = true
 		}
 	}
-	return some, chain
+}
+
+// vouchFor lifts the doubt from what a click has missed, if that needs no proof.
+func (r *requests) vouchFor(w want) {
+	var c *control
+	isBatch := false
+	r.locked(func() {
+		if w.missed && w.doubtful && w.Again && !r.askedYes && r.pressed != nil {
+			c, isBatch = r.pressed, r.paged[pager{r.pressed.family, shape(w.URL)}]
+		}
+	})
+	if c == nil || c.followed && w.Name() == c.Link {
+		return
+	}
+	if least, ok := r.proofOf(w, c, c.purpose); ok && (least == ignored || isBatch && !senseOfURL(w.URL).has(change)) {
+		r.rule(w, true)
+	}
+}
+
+// awaits reports whether the page has missed something for which it will be loaded again.
+func (r *requests) awaits() (some bool) {
+	r.locked(func() {
+		some = slices.ContainsFunc(r.order, func(res *resource) bool {
+			return res.missed && !res.doubtful && res.Again && r.page.Takes(res.URL, crawl.HopEmbed)
+		})
+	})
+	return some
 }
 
 // forget drops wants without a warning.

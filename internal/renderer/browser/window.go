@@ -25,12 +25,16 @@ import (
 
 const width, height = crawl.WindowWidth, crawl.WindowHeight
 
+// headStart is how far a window's clock runs before its first page. Chromium draws no frame while that clock is behind real time,
+// so without it a page that has waited for its crawl would have to catch up, and its timers would fire.
+const headStart = 24 * time.Hour
+
 // A window has a browser context, which shares no cookies, storage, cache or process with any other.
 type window struct {
-	crawl   string
-	context cdp.BrowserContextID
-	session target.SessionID
-	frame   cdp.FrameID
+	crawl, site string
+	context     cdp.BrowserContextID
+	session     target.SessionID
+	frame       cdp.FrameID
 
 	began   time.Time     // zero until it has had a page
 	given   time.Duration // to its clock
@@ -42,15 +46,16 @@ type window struct {
 
 // open gives the render a blank window.
 func (t *tab) open() {
+	site := weburl.Origin(t.page.URL) // Another would get a new process, whose clock has no head start.
 	if warm := t.warm; warm != nil {
-		if t.warm, t.window = nil, warm; warm.crawl == t.page.Crawl || warm.began.IsZero() {
-			t.crawl = t.page.Crawl
+		if t.warm, t.window = nil, warm; warm.crawl == t.page.Crawl && warm.site == site || warm.began.IsZero() {
+			t.crawl, t.site = t.page.Crawl, site
 			t.tools.listen(t.onEvent)
 			return
 		}
 		t.dispose()
 	}
-	t.window = &window{crawl: t.page.Crawl, routed: map[string]string{}}
+	t.window = &window{crawl: t.page.Crawl, site: site, routed: map[string]string{}}
 	t.context = do(t, "", target.CreateBrowserContext, target.CreateBrowserContextParams{}).BrowserContextID
 	do(t, "", browser.SetDownloadBehavior, browser.SetDownloadBehaviorParams{Behavior: "deny", BrowserContextID: t.context})
 	blank := target.CreateTargetParams{URL: "about:blank", BrowserContextID: t.context, EnableBeginFrameControl: new(true)}
@@ -73,11 +78,13 @@ func (t *tab) prepare() {
 		do(t, t.session, emulation.SetDeviceMetricsOverride, emulation.SetDeviceMetricsOverrideParams{Width: width, Height: height, DeviceScaleFactor: 1})
 		do(t, t.session, emulation.SetHardwareConcurrencyOverride, emulation.SetHardwareConcurrencyOverrideParams{HardwareConcurrency: 4})
 		do(t, t.session, emulation.SetVirtualTimePolicy, emulation.SetVirtualTimePolicyParams{Policy: "pause", InitialVirtualTime: cdp.TimeSinceEpoch(second)})
+		t.advance(headStart)
+		t.given = 0
 	} else if behind := time.Since(t.began) - t.given; behind > 0 { // See draw.
 		t.advance(behind.Truncate(time.Second) + time.Second)
 	}
 	do(t, t.session, emulation.SetUserAgentOverride, emulation.SetUserAgentOverrideParams{UserAgent: t.page.UserAgent})
-	additions := scrollScript + ","
+	additions := scrollScript + "," + listsScript + ","
 	if t.page.isClicked() {
 		additions += controlsScript + "," + formsScript + ","
 	}
@@ -90,7 +97,7 @@ func (t *tab) prepare() {
 
 // builtIns keep their meaning in our scripts, although a page may have its own Map, URL or stop.
 const builtIns = `Boolean, CSS, Element, Event, HTMLAnchorElement, HTMLElement, Map, MouseEvent, Number, Object, PointerEvent, Promise, Proxy, Reflect,
-	Math, Set, String, URL, WeakMap, WeakSet, getComputedStyle, performance, removeEventListener, stop`
+	Math, MutationObserver, Set, String, URL, WeakMap, WeakSet, getComputedStyle, performance, removeEventListener, stop`
 
 // forgetLastPage clears what belongs to a window, and not to its context.
 const forgetLastPage = `try { if (window === top && navigation.activation?.navigationType !== "reload") name = "", sessionStorage.clear() } catch {};`

@@ -109,6 +109,12 @@ func (pc poolConn) Invoke(ctx context.Context, method string, request, reply any
 	return c.conn.Invoke(ctx, method, request, reply, options...)
 }
 
-func (poolConn) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.CallOption) (grpc.ClientStream, error) {
-	return nil, status.Error(codes.Unimplemented, "calls between nodes are unary")
+// NewStream keeps its connection until ctx ends, which the caller must bring about.
+func (pc poolConn) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
+	c, err := pc.pool.acquire(pc.address)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { pc.pool.release(c) })
+	return c.conn.NewStream(ctx, desc, method, options...)
 }

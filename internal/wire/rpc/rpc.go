@@ -75,8 +75,16 @@ func (s *Security) NewServer() *Server {
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: pingAfter / 2, PermitWithoutStream: true}),
 		grpc.NumStreamWorkers(streamWorkers),
 		grpc.UnaryInterceptor(containPanic),
+		grpc.StreamInterceptor(containStreamsPanic),
 	)
 	return &Server{server, strangers}
+}
+
+func containStreamsPanic(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	_, err := containPanic(stream.Context(), nil, &grpc.UnaryServerInfo{FullMethod: info.FullMethod}, func(context.Context, any) (any, error) {
+		return nil, handler(server, stream)
+	})
+	return err
 }
 
 func containPanic(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (reply any, err error) {

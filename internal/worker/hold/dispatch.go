@@ -1,7 +1,7 @@
 package hold
 
-// This file chooses among renderers. One may announce itself and yet fail or hang, as it does without the store. A round
-// changes nothing, so its job then goes to a second renderer as well, and the first answer counts.
+// This file chooses among renderers. One may announce itself and yet fail or hang, as it does without the store. A render
+// changes nothing, so its first job then goes to a second renderer as well, and the first answer counts.
 
 import (
 	"cmp"

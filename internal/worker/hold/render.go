@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -13,12 +14,11 @@ import (
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
-	"github.com/harborlight/fairshare/internal/wire/rpc"
 	"github.com/harborlight/fairshare/internal/wire/timing"
 	"github.com/harborlight/fairshare/internal/worker/crash"
 )
 
-// renderTimeout includes the wait for a turn. A renderer that dies or freezes ends the call much sooner.
+// renderTimeout bounds the wait for one reply, which includes the wait for a turn. A renderer that dies or freezes ends the call much sooner.
 const renderTimeout = 5 * time.Minute
 
 // renderers is partition.Config.Renderers. Until the leader has answered, the cluster may have some.
@@ -33,18 +33,57 @@ func (h *holder) render(p *partition.Partition, job *wire.RenderJob) {
 	if job.Page == nil { // It is a control, so calls are failing.
 		h.awaitArchive(job.ArchiveBytes)
 	}
+	call, reply := h.renderCalls.resume(job)
+	if reply == nil {
+		call, reply = h.dispatchRender(job)
+	}
+	if !reply.GetGoesOn() {
+		p.Rendered(time.Now(), job, reply)
+		return
+	}
+	h.renderCalls.put(job.Page.Url, call)
+	dropped := p.Rendered(time.Now(), job, reply)
+	if dropped == nil {
+		h.renderCalls.drop(job.Page.Url, call)
+		return
+	}
+	select {
+	case isDropped := <-dropped:
+		if isDropped {
+			h.renderCalls.drop(job.Page.Url, call)
+		}
+	case <-h.ctx.Done(): // That ends the call too.
+	}
+}
+
+// dispatchRender begins a call for a job. It returns no reply if no renderer has answered.
+func (h *holder) dispatchRender(job *wire.RenderJob) (winner *renderCall, _ *wire.RenderReply) {
 	ctx, cancel := context.WithTimeout(h.ctx, renderTimeout)
 	defer cancel()
+	var answered sync.Map // the calls, by their replies
 	live, _ := h.renderers()
 	reply := h.cfg.dispatcher.Send(ctx, h.log, live, func(ctx context.Context, address string) (*wire.RenderReply, error) {
-		reply, err := rpc.NewRendererClient(h.cfg.Network.Conn(address)).Render(ctx, job)
+		call, err := beginRender(h.ctx, h.cfg.Network.Conn(address), job)
+		if err != nil {
+			return nil, err
+		}
+		defer context.AfterFunc(ctx, call.end)()
+		reply, err := call.exchange(job)
 		if status.Code(err) == codes.Internal { // The page made it panic, and would again.
 			h.log.Error("a page could not be rendered", "url", job.Page.GetUrl(), "error", err)
 			return &wire.RenderReply{Page: job.Page, Incomplete: true}, nil
 		}
+		answered.Store(reply, call)
 		return reply, err
 	})
-	p.Rendered(time.Now(), job, reply)
+	for its, call := range answered.Range {
+		if its == reply {
+			winner = call.(*renderCall)
+		} else {
+			call.(*renderCall).end()
+		}
+	}
+	return winner, reply
 }
 
 // archiveTimeout bounds one try of awaitArchive.

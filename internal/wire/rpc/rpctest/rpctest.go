@@ -83,14 +83,15 @@ type Server struct {
 	net     *Net
 	ctx     context.Context
 	cancel  context.CancelFunc
-	methods map[string]method // guarded by net.mu
+	methods map[string]method // guarded by net.mu, like streams
+	streams map[string]func(grpc.ServerStream) error
 }
 
 type method func(ctx context.Context, decode func(any) error) (any, error)
 
 // Listen returns a new server at an address, and stops any that was there.
 func (n *Net) Listen(address string) *Server {
-	s := &Server{net: n, methods: map[string]method{}}
+	s := &Server{net: n, methods: map[string]method{}, streams: map[string]func(grpc.ServerStream) error{}}
 	s.ctx, s.cancel = context.WithCancel(n.ctx)
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -105,6 +106,9 @@ func (n *Net) Listen(address string) *Server {
 func (s *Server) RegisterService(service *grpc.ServiceDesc, impl any) {
 	s.net.mu.Lock()
 	defer s.net.mu.Unlock()
+	for _, m := range service.Streams {
+		s.streams["/"+service.ServiceName+"/"+m.StreamName] = func(stream grpc.ServerStream) error { return m.Handler(impl, stream) }
+	}
 	for _, m := range service.Methods {
 		s.methods["/"+service.ServiceName+"/"+m.MethodName] = func(ctx context.Context, decode func(any) error) (any, error) {
 			return m.Handler(impl, ctx, decode, nil)
@@ -125,10 +129,6 @@ type conn struct {
 }
 
 func (c conn) Conn(address string) grpc.ClientConnInterface { return conn{c.net, c.from, address} }
-
-func (conn) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.CallOption) (grpc.ClientStream, error) {
-	return nil, status.Error(codes.Unimplemented, "calls between nodes are unary")
-}
 
 type answer struct {
 	reply []byte

@@ -27,14 +27,14 @@ func TestAPageThatLiesInAGapIsNotTriedForEver(t *testing.T) {
 			Renderer: &Renderer{index: archive.NewIndex(storetest.New(), 1<<20), records: lru.New(1 << 20)},
 			job:      &wire.RenderJob{Crawl: "c"}, manifest: archive.Manifest{Crawl: "c", Head: head}, located: time.Now(),
 		}
-		j := &round{archive: saved, from: crawl.Entry{URL: "http://h.test/"}}
+		j := &task{archive: saved, judge: judge{from: crawl.Entry{URL: "http://h.test/"}}}
 		if err := j.render(t.Context(), &partition.Terms{Spec: crawl.DefaultSpec()}); err != nil || !j.Incomplete || j.Missing > 0 {
 			t.Errorf("the reply is %v: %v", &j.RenderReply, err)
 		}
 	})
 }
 
-// A round that ends with pack.ErrDamaged is its page's last.
+// A load that ends with pack.ErrDamaged is its page's last.
 func TestARecordWhoseObjectIsMissingCountsAsDamaged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, s := t.Context(), storetest.New()
@@ -53,6 +53,7 @@ func TestARecordWhoseObjectIsMissingCountsAsDamaged(t *testing.T) {
 		if saved.reader, err = archive.Open(ctx, s, saved.locate); err != nil {
 			t.Fatal(err)
 		}
+		saved.size.Store(saved.reader.Size())
 		defer saved.reader.Close()
 		_, err = saved.find(ctx, entry.URL) // The entry stays in the cache, as if a table had it.
 		if err := errors.Join(err, s.Delete(ctx, spans[0].Ref.Object)); err != nil {
@@ -64,20 +65,16 @@ func TestARecordWhoseObjectIsMissingCountsAsDamaged(t *testing.T) {
 	})
 }
 
-func TestAPageThatStillMissesSomethingInItsLastRoundIsIncomplete(t *testing.T) {
-	const url = "http://h.test/"
-	scope, err := crawl.NewScope(crawl.DefaultSpec().Scope, []string{url})
-	if err != nil {
-		t.Fatal(err)
-	}
-	for chained, last := range map[bool]int32{false: browser.MaxRounds, true: browser.MaxRoundsOfClicks} {
-		for _, number := range []int32{last - 1, last} {
-			j := &round{from: crawl.Entry{URL: url}, scope: scope, known: map[browser.Link]bool{}}
-			j.Page = &wire.RenderPage{Url: url, Rounds: number - 1}
-			j.report(browser.Result{Missed: []browser.Miss{{URL: url + "more", Again: true, Used: true, Chained: chained}}})
-			if j.Incomplete != (number == last) || (j.Missing == 0) != (number == last) {
-				t.Errorf("round %d, chained=%t: %v", number, chained, &j.RenderReply)
-			}
+func TestAPageIsLoadedAgainWhileItComesFurtherAndNotForEver(t *testing.T) {
+	for gain, want := range map[int]int32{0: maxStalls + 1, 1: maxLoads} {
+		page := &wire.RenderPage{}
+		for answered := 1; !isLastLoad(page); answered += gain {
+			j := &task{page: page}
+			j.noteProgress(browser.Result{Answered: 1})
+			j.noteProgress(browser.Result{Answered: answered})
+		}
+		if page.Loads != want {
+			t.Errorf("a page that gains %d files in each load had %d loads before its last, want %d", gain, page.Loads, want)
 		}
 	}
 }

@@ -1,0 +1,85 @@
+package browser
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+// renderOnce lets the home page wait for all that it misses.
+func (s *site) renderOnce(t *testing.T, b *Browser, page Page) Result {
+	t.Helper()
+	page.Crawl, page.URL, page.Captured, page.Wait = t.Name(), home, captured, s.wait
+	page.Takes, page.AtSeeds = takesAll, func(string) bool { return true }
+	result, err := b.Render(t.Context(), page, s)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Logf("%v of CPU, and %d waits", result.CPU, s.waits)
+	return result
+}
+
+func TestAWaitCostsAPageNoneOfItsTime(t *testing.T) {
+	t.Parallel()
+	// The page gives up after 3 s, or if it has been drawn only after that.
+	s := scripted(`const t = Date.now(); fetch('/api', {signal: AbortSignal.timeout(3000)}).then(() => requestAnimationFrame(() => Date.now() - t < 3000 && goal()))`)
+	s.politeness = 6 * time.Second
+	got := s.renderOnce(t, start(t, Config{Time: 3 * time.Second}), Page{})
+	if !slices.ContainsFunc(got.Missed, func(m Miss) bool { return m.URL == home+"goal" }) || got.Cut != "" || s.waits != 1 {
+		t.Errorf("after %d waits it has missed %v, and says %q", s.waits, got.Missed, got.Cut)
+	}
+}
+
+func TestAPageWaitsForWhatItNeedsToGoOn(t *testing.T) {
+	t.Parallel()
+	b := start(t, Config{})
+	for name, script := range map[string]string{
+		"a picture with a listener": `const i = new Image; i.onerror = () => get('/end'); i.src = '/broken'`,
+		"a click's file":            `add('<button onclick="import(\'/part.js\').then(() => get(\'/en\' + \'d.js\').finally(() => location = \'/end\'))">Show more</button>')`,
+		"a synchronous request":     `const x = new XMLHttpRequest; x.open('GET', '/api', false); x.send(); get('/end')`,
+	} {
+		s := scripted(script)
+		s.live[home+"part.js"] = ok("text/javascript", "")
+		got := s.renderOnce(t, b, Page{Clicks: crawl.ClicksSafe})
+		if !s.saved[home+"end"] && !slices.Contains(got.Links, Link{home + "end", crawl.HopLink}) || slices.ContainsFunc(got.Missed, func(m Miss) bool { return m.Again }) {
+			t.Errorf("%s: the archive has %v, and the page has missed %v", name, s.saved, got.Missed)
+		}
+	}
+}
+
+func TestALongListIsFollowedToItsEndInOneLoad(t *testing.T) {
+	const batches = 3 * maxVariants / 2
+	more := fmt.Sprintf(`let at = 0, busy; const more = async () => { if (busy || at == %d) return; busy = true; await get('/api?page=' + at);
+		list.insertAdjacentHTML('beforeend', Array.from({length: 30}, (_, i) => '<a style="display:block;height:30px" href=/item/' + at + '/' + i + '>x</a>').join('')); at++, busy = false };
+		add('<div id=list></div>');`, batches)
+	for name, script := range map[string]string{
+		"scrolling": `add('<p id=end>x'); new IntersectionObserver(e => e.at(-1).isIntersecting && more()).observe(end)`,
+		"a button":  `add('<button onclick=more()>Load more</button>')`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := scripted(more + script)
+			s.save(home + "api?page=0") // A decoy has shown that the button loads content.
+			got := s.renderOnce(t, start(t, Config{}), Page{Clicks: crawl.ClicksSafe})
+			items := slices.DeleteFunc(got.Links, func(l Link) bool { return !strings.Contains(l.URL, "/item/") })
+			if len(items) != 30*batches || got.Cut != "" || got.Unclicked || len(got.Missed) > 0 {
+				t.Errorf("it found %d items, missed %v, left controls: %t, and says %q", len(items), got.Missed, got.Unclicked, got.Cut)
+			}
+		})
+	}
+}
+
+func TestAListEndsAtItsBoundAndSaysSo(t *testing.T) {
+	t.Parallel()
+	b := start(t, Config{})
+	b.config.batches = 2 * maxVariants
+	s := scripted(`(function f(n) { get('/api?after=' + n).then(() => (add('<a href=/item/' + n + '>x</a>'), f(n + 1))) })(0)`)
+	got := s.renderOnce(t, b, Page{})
+	if n := len(s.saved); n < b.config.batches || n > b.config.batches+2*maxVariants || !strings.Contains(got.Cut, "batches") {
+		t.Errorf("it saved %d URLs, and says %q", n, got.Cut)
+	}
+}

@@ -1,0 +1,78 @@
+package renderer
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// waitForGood begins a page that waits until it is evicted, or the test ends. It returns nil if the page has no turn yet.
+func waitForGood(t *testing.T, ts *turns, tenant, crawl string, bytes int64) (begun **turn) {
+	begun = new(*turn)
+	go func() {
+		turn, err := ts.begin(t.Context(), &wire.RenderJob{Tenant: tenant, Crawl: crawl})
+		if err != nil {
+			return
+		}
+		defer turn.end()
+		*begun = turn
+		_ = turn.pause(bytes, func() error { <-turn.ctx.Done(); return turn.ctx.Err() })
+	}()
+	synctest.Wait()
+	return begun
+}
+
+func isEvicted(t *turn) bool { return errors.Is(context.Cause(t.ctx), errEvicted) }
+
+func TestWaitingPagesKeepNoOtherTenantsPageFromStartingOrWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const places = roomPerBrowser / leastKept
+		ts := newTurns(1)
+		var hoard []*turn
+		for range places {
+			hoard = append(hoard, *waitForGood(t, ts, "a", "hoard", 0))
+		}
+		for n := 1; n <= places/2; n++ {
+			other := *waitForGood(t, ts, "b", "other", 0)
+			evicted := 0
+			for _, page := range hoard {
+				if isEvicted(page) {
+					evicted++
+				}
+			}
+			if other == nil || isEvicted(other) || evicted != n || ts.all.kept > ts.room {
+				t.Fatalf("the other tenant's page %d is %+v, %d of the hoard are evicted, and %d bytes are kept", n, other, evicted, ts.all.kept)
+			}
+		}
+	})
+}
+
+func TestALargePageIsEvictedBeforeAnotherTenantsSmallOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ts := newTurns(1)
+		first, second := *waitForGood(t, ts, "b", "small", 0), *waitForGood(t, ts, "b", "small", 0)
+		large := *waitForGood(t, ts, "a", "large", roomPerBrowser-leastKept)
+		if !isEvicted(large) || isEvicted(first) || isEvicted(second) {
+			t.Errorf("evicted: the large page %t, the small ones %t and %t", isEvicted(large), isEvicted(first), isEvicted(second))
+		}
+	})
+}
+
+func TestACrawlsNextPageTakesThePlaceOnlyOfOneThatHasWaitedLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ts := newTurns(1)
+		first := *waitForGood(t, ts, "a", "c", roomPerBrowser)
+		next := waitForGood(t, ts, "a", "c", 0)
+		if *next != nil || isEvicted(first) {
+			t.Fatal("the next page has not waited for a place")
+		}
+		time.Sleep(placeKept)
+		if synctest.Wait(); *next == nil || isEvicted(*next) || !isEvicted(first) {
+			t.Error("the next page has not got the place")
+		}
+	})
+}
