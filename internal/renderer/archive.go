@@ -49,7 +49,7 @@ func (r *Renderer) openArchive(ctx context.Context, job *wire.RenderJob) (a *cra
 func (a *crawlArchive) catchUp(ctx context.Context, bytes int64) error {
 	a.reading.Lock()
 	defer a.reading.Unlock()
-	if a.readBytes = 0; a.reader != nil && a.reader.Size() >= bytes {
+	if a.readBytes = 0; a.reader != nil && a.least >= bytes {
 		return nil
 	}
 	a.locating.Lock()

@@ -81,7 +81,7 @@ func TestAPagersFormIsSentOnlyOnceTheAdviceIsFollowed(t *testing.T) {
 }
 
 func TestAListThatOnlyAScriptPagesThroughIsFollowedToItsEnd(t *testing.T) {
-	const batches = 150
+	const batches = 40
 	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/" {
 			fmt.Fprintf(w, `<!DOCTYPE html><div id=list></div><p id=end>x</p><script>let at = 0, busy;

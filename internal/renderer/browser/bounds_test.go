@@ -22,7 +22,7 @@ func hasMade(r Result) bool { return slices.Contains(r.Links, Link{home + "made"
 var roomy = Config{CPU: 5 * time.Minute, Time: 10 * time.Minute, MemoryBytes: 4 << 30}
 
 // The bounds that stop a page are in TestAHostilePageIsStoppedAndTheNextRenders and TestAPageCannotRunManyThreads, and
-// those on rounds in package renderer. Each script gets N, and makes its link only if all N of its things are let through.
+// those on loads in package renderer. Each script gets N, and makes its link only if all N of its things are let through.
 func TestWithinEachBoundNothingIsLostAndBeyondItTheResultSaysSo(t *testing.T) {
 	t.Parallel()
 	b := start(t, roomy)
@@ -101,15 +101,15 @@ func TestWhatAScriptWaitsForOrPutsIntoAnotherOriginsFrameIsFound(t *testing.T) {
 	for _, script := range []string{
 		`Object.assign(new Image, {onload: made, src: '/logo.gif'})`,
 		`Object.assign(new Image, {onload: made, src: '/logo.svg'})`,
-		`new FontFace('a', 'url(/a.woff)').load().catch(e => round > 1 && made())`,
-		`Object.assign(new Audio, {onerror: () => round > 1 && made(), src: '/a.mp3'})`,
+		`new FontFace('a', 'url(/a.woff)').load().catch(made)`,
+		`Object.assign(new Audio, {onerror: made, src: '/a.mp3'})`,
 		`add('<iframe src="https://other.test/frame"></iframe>')`,
 		`add('<iframe sandbox=allow-scripts src="https://other.test/frame"></iframe>')`,
 	} {
 		s := scripted(made + script)
 		s.live["https://other.test/frame"] = ok("text/html", `<body><script>document.body.innerHTML = '<a hr' + 'ef=`+home+`ma' + 'de></a>'</script>`)
-		if got, _ := s.crawl(t, b); !hasMade(got) || got.Cut != "" {
-			t.Errorf("%s: found %v, and says %q", script, got.Links, got.Cut)
+		if got, _ := s.crawl(t, b); !hasMade(got) || got.Cut != "" || strings.Contains(script, "/a.") && s.waits != 1 {
+			t.Errorf("%s: found %v after %d waits, and says %q", script, got.Links, s.waits, got.Cut)
 		}
 	}
 }

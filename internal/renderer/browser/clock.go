@@ -25,7 +25,6 @@ func (t *tab) run(steps ...time.Duration) {
 		if rests := t.await(t.idle); !rests && i == len(steps)-1 || t.requests.distinct() > asked && len(steps) < maxSteps {
 			steps = append(steps, stepTime)
 		}
-		t.countBatches()
 	}
 }
 
@@ -46,7 +45,6 @@ func (t *tab) advance(budget time.Duration) {
 			return
 		case <-time.After(5 * poll):
 		}
-		t.countBatches() // A page may go from batch to batch while its clock stands still.
 		// A request whose answer the page never reads would stop the clock for good.
 		if stalled++; !t.idle() {
 			stalled = 0
@@ -108,6 +106,7 @@ const unknownMethod = -32601 // in JSON-RPC
 // work passes between threads meanwhile, and then makes sure that no request lay in the pipe.
 func (t *tab) idle() bool {
 	t.requests.unlessStill(func() {})
+	t.countBatches() // A page may go from batch to batch, and never be idle.
 	return t.requests.open.Load() == 0 && t.rests() && t.requests.open.Load() == 0
 }
 

@@ -56,7 +56,7 @@ func (l *list) bound(base, perBatch int) int { return base + perBatch*int(l.batc
 func (t *tab) countBatches() {
 	l := &t.requests.list
 	repeats := l.repeats.Load()
-	if repeats < shortList || repeats == l.judged || !t.showsMore() {
+	if repeats < shortList || repeats == l.judged || t.leaving.Load() || !t.showsMore() {
 		return
 	}
 	n := min(repeats-l.judged, maxVariants, int64(t.config.batches)-l.batches.Load())
@@ -76,7 +76,8 @@ func (t *tab) countBatches() {
 
 func (t *tab) showsMore() bool {
 	l := &t.requests.list
-	if l.shown == nil {
+	isFirst := l.shown == nil // Then all that the page shows is new to us.
+	if isFirst {
 		l.shown = map[int32]bool{0: true}
 	}
 	before := len(l.shown)
@@ -89,7 +90,7 @@ func (t *tab) showsMore() bool {
 			}
 		}
 	}
-	return len(l.shown) > before
+	return len(l.shown) > before && !isFirst
 }
 
 // beginBatch renews the bound on queries. If the page's answers take much memory, it drops them, and renews that bound too.

@@ -1211,9 +1211,9 @@ const file_rpc_services_proto_rawDesc = "" +
 	"AwaitVisit\x12\x1c.fairshare.AwaitVisitRequest\x1a\x1a.fairshare.AwaitVisitReply\x12I\n" +
 	"\vAwaitOrders\x12\x1d.fairshare.AwaitOrdersRequest\x1a\x1b.fairshare.AwaitOrdersReply\x124\n" +
 	"\x04Copy\x12\x16.fairshare.CopyRequest\x1a\x14.fairshare.CopyReply\x12@\n" +
-	"\bReadCopy\x12\x1a.fairshare.ReadCopyRequest\x1a\x18.fairshare.ReadCopyReply2B\n" +
-	"\bRenderer\x126\n" +
-	"\x06Render\x12\x14.fairshare.RenderJob\x1a\x16.fairshare.RenderReply2\x89\x01\n" +
+	"\bReadCopy\x12\x1a.fairshare.ReadCopyRequest\x1a\x18.fairshare.ReadCopyReply2F\n" +
+	"\bRenderer\x12:\n" +
+	"\x06Render\x12\x14.fairshare.RenderJob\x1a\x16.fairshare.RenderReply(\x010\x012\x89\x01\n" +
 	"\tInspector\x12=\n" +
 	"\aProfile\x12\x19.fairshare.ProfileRequest\x1a\x17.fairshare.ProfileReply\x12=\n" +
 	"\aPreview\x12\x19.fairshare.PreviewRequest\x1a\x17.fairshare.PreviewReply2B\n" +

@@ -1505,8 +1505,9 @@ const (
 //
 // Renderer is served by every renderer, for the holders of crawls.
 type RendererClient interface {
-	// Render waits for the crawl's turn at a browser.
-	Render(ctx context.Context, in *wire.RenderJob, opts ...grpc.CallOption) (*wire.RenderReply, error)
+	// Render is one load of one page, and waits for the crawl's turn at a browser. Each job gets one reply.
+	// The page keeps its browser for as long as the replies say goes_on.
+	Render(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[wire.RenderJob, wire.RenderReply], error)
 }
 
 type rendererClient struct {
@@ -1517,15 +1518,18 @@ func NewRendererClient(cc grpc.ClientConnInterface) RendererClient {
 	return &rendererClient{cc}
 }
 
-func (c *rendererClient) Render(ctx context.Context, in *wire.RenderJob, opts ...grpc.CallOption) (*wire.RenderReply, error) {
+func (c *rendererClient) Render(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[wire.RenderJob, wire.RenderReply], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(wire.RenderReply)
-	err := c.cc.Invoke(ctx, Renderer_Render_FullMethodName, in, out, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Renderer_ServiceDesc.Streams[0], Renderer_Render_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	return out, nil
+	x := &grpc.GenericClientStream[wire.RenderJob, wire.RenderReply]{ClientStream: stream}
+	return x, nil
 }
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Renderer_RenderClient = grpc.BidiStreamingClient[wire.RenderJob, wire.RenderReply]
 
 // RendererServer is the server API for Renderer service.
 // All implementations should embed UnimplementedRendererServer
@@ -1533,8 +1537,9 @@ func (c *rendererClient) Render(ctx context.Context, in *wire.RenderJob, opts ..
 //
 // Renderer is served by every renderer, for the holders of crawls.
 type RendererServer interface {
-	// Render waits for the crawl's turn at a browser.
-	Render(context.Context, *wire.RenderJob) (*wire.RenderReply, error)
+	// Render is one load of one page, and waits for the crawl's turn at a browser. Each job gets one reply.
+	// The page keeps its browser for as long as the replies say goes_on.
+	Render(grpc.BidiStreamingServer[wire.RenderJob, wire.RenderReply]) error
 }
 
 // UnimplementedRendererServer should be embedded to have
@@ -1544,8 +1549,8 @@ type RendererServer interface {
 // pointer dereference when methods are called.
 type UnimplementedRendererServer struct{}
 
-func (UnimplementedRendererServer) Render(context.Context, *wire.RenderJob) (*wire.RenderReply, error) {
-	return nil, status.Error(codes.Unimplemented, "method Render not implemented")
+func (UnimplementedRendererServer) Render(grpc.BidiStreamingServer[wire.RenderJob, wire.RenderReply]) error {
+	return status.Error(codes.Unimplemented, "method Render not implemented")
 }
 func (UnimplementedRendererServer) testEmbeddedByValue() {}
 
@@ -1567,23 +1572,12 @@ func RegisterRendererServer(s grpc.ServiceRegistrar, srv RendererServer) {
 	s.RegisterService(&Renderer_ServiceDesc, srv)
 }
 
-func _Renderer_Render_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(wire.RenderJob)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(RendererServer).Render(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Renderer_Render_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(RendererServer).Render(ctx, req.(*wire.RenderJob))
-	}
-	return interceptor(ctx, in, info, handler)
+func _Renderer_Render_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(RendererServer).Render(&grpc.GenericServerStream[wire.RenderJob, wire.RenderReply]{ServerStream: stream})
 }
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Renderer_RenderServer = grpc.BidiStreamingServer[wire.RenderJob, wire.RenderReply]
 
 // Renderer_ServiceDesc is the grpc.ServiceDesc for Renderer service.
 // It's only intended for direct use with grpc.RegisterService,
@@ -1591,13 +1585,15 @@ func _Renderer_Render_Handler(srv interface{}, ctx context.Context, dec func(int
 var Renderer_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "fairshare.Renderer",
 	HandlerType: (*RendererServer)(nil),
-	Methods: []grpc.MethodDesc{
+	Methods:     []grpc.MethodDesc{},
+	Streams: []grpc.StreamDesc{
 		{
-			MethodName: "Render",
-			Handler:    _Renderer_Render_Handler,
+			StreamName:    "Render",
+			Handler:       _Renderer_Render_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
 	Metadata: "rpc/services.proto",
 }
 
