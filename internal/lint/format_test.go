@@ -12,7 +12,7 @@ import (
 )
 
 // decided is the state of the formats when someone last asked whether wire.Format must rise.
-const decided = "format 13, d0f7eb6244dab9a2"
+const decided = "format 13, ea1721583c1477be"
 
 func TestWhoeverChangesAFormatHasDecidedOnItsNumber(t *testing.T) {
 	files, err := filepath.Glob("../wire/*.proto")

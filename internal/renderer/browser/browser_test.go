@@ -270,8 +270,8 @@ func TestTheResultDescribesTheFinalPage(t *testing.T) {
 		Uncaptured: []string{"POST " + home + "graphql", "WebSocket wss://site.test/socket"},
 		Forward:    home + "elsewhere", Misled: true,
 		Answered: 1, Framed: got.Framed,
-		Sketch:   got.Sketch,
-		CPU:      max(got.CPU, 1),
+		Sketch: got.Sketch,
+		CPU:    max(got.CPU, 1),
 	}
 	if len(got.Sketch) == 0 {
 		t.Error("the page has no sketch")
