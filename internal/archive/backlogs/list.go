@@ -38,26 +38,20 @@ type Entry = wire.BacklogEntry
 // A List is a backlog's entries in their order, each after its length. It is never changed.
 type List []byte
 
-// ListOf encodes entries.
-func ListOf(entries []*Entry) (list List) {
-	var encoded []byte
-	for _, e := range entries {
-		encoded, _ = proto.MarshalOptions{}.MarshalAppend(encoded[:0], e) // Normalised URLs are UTF-8.
-		list = protowire.AppendBytes(list, encoded)
-	}
-	return list
+// With returns a list that ends in one more entry. Like append, it may use the list's spare capacity.
+func (l List) With(e *Entry) List {
+	l = protowire.AppendVarint(l, uint64(proto.Size(e)))
+	l, _ = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(l, e) // Normalised URLs are UTF-8.
+	return l
 }
 
 // All yields the entries. Malformed bytes end the sequence.
 func (l List) All() iter.Seq[*Entry] {
 	return func(yield func(*Entry) bool) {
-		for rest := []byte(l); len(rest) > 0; {
-			encoded, n := protowire.ConsumeBytes(rest)
-			e := new(Entry)
-			if n < 0 || proto.Unmarshal(encoded, e) != nil || !yield(e) {
+		for raw := range l.encoded() {
+			if e := raw.decode(); e == nil || !yield(e) {
 				return
 			}
-			rest = rest[n:]
 		}
 	}
 }

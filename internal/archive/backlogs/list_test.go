@@ -25,10 +25,37 @@ func someEntries(t *rapid.T) (entries []*Entry) {
 
 func same(a, b *Entry) bool { return proto.Equal(a, b) }
 
+func listOf(entries []*Entry) (list List) {
+	for _, e := range entries {
+		list = list.With(e)
+	}
+	return list
+}
+
+func trimmed(entries []*Entry, maxURLs, maxBytes int, isSpare func(*Entry) bool) ([]*Entry, Overflow) {
+	list, overflow := trim(listOf(entries), maxURLs, maxBytes, isSpare)
+	return slices.Collect(list.All()), overflow
+}
+
+func TestAGlanceAgreesWithTheDecodedEntry(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		entries := someEntries(t)
+		for _, e := range entries {
+			e.SavedAt, e.Failures = rapid.Int64Range(0, 1).Draw(t, "saved at"), 3
+		}
+		for raw := range listOf(entries).encoded() {
+			e := raw.decode()
+			if key, ages := raw.glance(); key != KeyOf(e) || ages != (e.Rest != 0 || e.SavedAt != 0) {
+				t.Fatalf("%v has the key %d, and ages: %v", e, key, ages)
+			}
+		}
+	})
+}
+
 func TestAListIsReadAsItWasWritten(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		entries, objects := someEntries(t), storetest.New()
-		ref, err := ListOf(entries).Write(t.Context(), objects, "list")
+		ref, err := listOf(entries).Write(t.Context(), objects, "list")
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -39,10 +66,13 @@ func TestAListIsReadAsItWasWritten(t *testing.T) {
 }
 
 func FuzzList(f *testing.F) {
-	f.Add([]byte(ListOf([]*Entry{{Url: "http://a.test/", Path: "L"}, {Url: "http://a.test/b"}})))
+	f.Add([]byte(listOf([]*Entry{{Url: "http://a.test/", Path: "L"}, {Url: "http://a.test/b"}})))
 	f.Fuzz(func(t *testing.T, data []byte) {
+		for raw := range List(data).encoded() {
+			raw.glance()
+		}
 		entries := slices.Collect(List(data).All())
-		if again := slices.Collect(ListOf(entries).All()); len(entries) > len(data) || !slices.EqualFunc(again, entries, same) {
+		if again := slices.Collect(listOf(entries).All()); len(entries) > len(data) || !slices.EqualFunc(again, entries, same) {
 			t.Errorf("%d bytes have %d entries, and %d when written again", len(data), len(entries), len(again))
 		}
 	})
@@ -64,7 +94,7 @@ func TestRoundsTakeUpEachDueEntryOnceAndEachHostsLinksInOrder(t *testing.T) {
 			}
 		}
 		for left > 0 {
-			pick := round.Pick(ListOf(entries), func(*Entry) bool { return true }, func() bool { return true })
+			pick := round.Pick(listOf(entries), func(*Entry) bool { return true }, func() bool { return true })
 			if left -= int64(len(pick.Entries)); len(pick.Entries) == 0 || pick.Left != left || (left > 0) != (len(pick.Hosts) > 0) {
 				t.Fatalf("with %d left, a round picks %+v", left, pick)
 			}
@@ -81,7 +111,7 @@ func TestRoundsTakeUpEachDueEntryOnceAndEachHostsLinksInOrder(t *testing.T) {
 func TestAFullListDropsTheLastEntriesOfTheLargestOwners(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		entries, most := someEntries(t), rapid.IntRange(3, 200).Draw(t, "most")
-		kept, overflow := trim(slices.Clone(entries), most, MaxBytes, func(*Entry) bool { return false })
+		kept, overflow := trimmed(entries, most, MaxBytes, func(*Entry) bool { return false })
 		if len(kept) > most || len(kept) < min(len(entries), most-2) || int(overflow.Count) != len(entries)-len(kept) {
 			t.Fatalf("of %d entries %d stay, and %d are counted", len(entries), len(kept), overflow.Count)
 		}
@@ -89,7 +119,7 @@ func TestAFullListDropsTheLastEntriesOfTheLargestOwners(t *testing.T) {
 			of := func(all []*Entry) []*Entry {
 				return slices.DeleteFunc(slices.Clone(all), func(e *Entry) bool { return e.Seeds != seeds })
 			}
-			if was, now := of(entries), of(kept); len(now) < min(len(was), most/3) || !slices.Equal(now, was[:len(now)]) {
+			if was, now := of(entries), of(kept); len(now) < min(len(was), most/3) || !slices.EqualFunc(now, was[:len(now)], same) {
 				t.Fatalf("an owner keeps %d of %d entries, or not its first", len(now), len(was))
 			}
 		}
@@ -102,8 +132,8 @@ func TestAFullListDropsASitemapsLinksBeforeWhatHasFailed(t *testing.T) {
 		entries = append(entries, &Entry{Url: fmt.Sprint("http://a.test/", i), Via: "http://a.test/sitemap.xml", Path: "LL"})
 	}
 	failed := &Entry{Url: "http://a.test/failed", Via: "http://a.test/", Path: "L", Failures: 1}
-	kept, _ := trim(append(slices.Clone(entries), failed), 5, MaxBytes, func(e *Entry) bool { return e.Via == entries[0].Via })
-	if !slices.Equal(kept, append(entries[:4], failed)) {
+	kept, _ := trimmed(append(slices.Clone(entries), failed), 5, MaxBytes, func(e *Entry) bool { return e.Via == entries[0].Via })
+	if !slices.EqualFunc(kept, append(entries[:4], failed), same) {
 		t.Errorf("it keeps %v", kept)
 	}
 }
@@ -118,7 +148,7 @@ func TestARoundReadsLittleOfABacklogThatHasNothingForItsWatch(t *testing.T) {
 		entries = append(entries, &Entry{Url: fmt.Sprint("http://other.test/", i), Via: "http://other.test/", Path: "L", Seeds: 2})
 	}
 	round, read := Round{Watch: Watch{Seeds: 1, Scope: scope}, PerHost: 128}, 0
-	if pick := round.Pick(ListOf(entries), func(*Entry) bool { return true }, func() bool { read++; return true }); len(pick.Entries) > 0 || pick.Left > 0 {
+	if pick := round.Pick(listOf(entries), func(*Entry) bool { return true }, func() bool { read++; return true }); len(pick.Entries) > 0 || pick.Left > 0 {
 		t.Fatalf("it takes %d entries, and leaves %d", len(pick.Entries), pick.Left)
 	}
 	var breach error

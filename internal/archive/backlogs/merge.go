@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/index"
@@ -46,7 +46,7 @@ type Remains struct {
 
 // Merged is a backlog after a crawl.
 type Merged struct {
-	Entries  []*Entry
+	List     List
 	Overflow Overflow
 }
 
@@ -69,7 +69,7 @@ type outcome struct {
 type merger struct {
 	*Remains
 	ctx      context.Context
-	old      map[Key]*Entry
+	old      map[Key]encodedEntry
 	outcomes map[Key]*outcome  // by the key as a link. It has all failures, and the other records that may matter
 	failures []*outcome        // in the order of their records
 	origins  map[string]origin // by the URL that led to an entry
@@ -80,20 +80,19 @@ type merger struct {
 
 // Merge returns a backlog after a crawl. What the crawl has not touched keeps its place. What it has left pending goes to the
 // end, and behind that goes what has failed. So no group of entries can keep the runs from the others.
-func Merge(ctx context.Context, entries []*Entry, r *Remains) (Merged, error) {
-	m := &merger{Remains: r, ctx: ctx, old: make(map[Key]*Entry, len(entries)), outcomes: map[Key]*outcome{}, origins: map[string]origin{}, seedKeys: map[uint32]uint64{}, lists: map[string]bool{}}
+func Merge(ctx context.Context, list List, r *Remains) (Merged, error) {
+	m := &merger{Remains: r, ctx: ctx, old: map[Key]encodedEntry{}, outcomes: map[Key]*outcome{}, origins: map[string]origin{}, seedKeys: map[uint32]uint64{}, lists: map[string]bool{}}
 	m.Numbers = SeedNumbers{}
-	keys := make([]Key, len(entries))
-	for i, e := range entries {
-		keys[i] = KeyOf(e)
-		m.old[keys[i]] = e
+	for raw := range list.encoded() {
+		key, _ := raw.glance()
+		m.old[key] = raw
 	}
 	unlisted := r.Unread + m.readOutcomes()
 	moved, settled, wanted := map[Key]bool{}, map[Key]bool{}, map[Key]bool{}
-	var end []*Entry
+	var end List
 	moveToEnd := func(e *Entry) {
 		if e != nil && !moved[KeyOf(e)] {
-			moved[KeyOf(e)], end = true, append(end, e)
+			moved[KeyOf(e)], end = true, withUnlessSpent(end, e)
 		}
 	}
 	for _, way := range r.Aside {
@@ -115,30 +114,45 @@ func Merge(ctx context.Context, entries []*Entry, r *Remains) (Merged, error) {
 	}
 	for _, key := range r.Settled {
 		// The crawl that has an embed may yet be deleted, so the next runs look that up as often as they would have tried it.
-		if settled[key] = true; len(m.old[key].GetCrawls()) > 0 && !m.hasSaved(m.old[key]) {
-			moveToEnd(countTry(proto.CloneOf(m.old[key])))
+		e := m.old[key].decode()
+		if settled[key] = true; len(e.GetCrawls()) > 0 && !m.hasSaved(e) {
+			moveToEnd(countTry(e))
 		}
 	}
-	var merged Merged
-	next := make([]*Entry, 0, len(entries)+len(end))
-	for i, e := range entries {
-		key, o := keys[i], m.outcomes[keys[i]&^1]
-		switch {
-		case moved[key]:
-		case settled[key], o != nil && m.hasSaved(e):
-			next = append(next, m.doneWith(e))
+	next := make(List, 0, len(list)+len(end))
+	for raw := range list.encoded() {
+		key, ages := raw.glance()
+		isMet := m.outcomes[key&^1] != nil
+		if moved[key] {
+			continue
+		} else if !ages && !isMet && !settled[key] && !wanted[key] {
+			next = protowire.AppendBytes(next, raw)
+			continue
+		}
+		switch e := raw.decode(); {
+		case e == nil:
+		case settled[key], isMet && m.hasSaved(e):
+			next = withUnlessSpent(next, m.doneWith(e))
 		case wanted[key]:
-			next = append(next, m.rested(m.waitingFor(e)))
+			next = next.With(m.rested(m.waitingFor(e)))
 		case e.SavedAt == 0 || m.Created.Sub(time.Unix(0, e.SavedAt)) < longestWait:
-			next = append(next, m.rested(e))
+			next = next.With(m.rested(e))
 		}
 	}
-	next = slices.DeleteFunc(append(next, end...), func(e *Entry) bool { return e == nil || e.Failures > eagerTries+rareTries })
-	if merged.Entries = next; len(end) > 0 {
-		merged.Entries, merged.Overflow = trim(next, MaxURLs, MaxBytes, func(e *Entry) bool { return e.SavedAt != 0 || m.lists[e.Via] })
+	merged := Merged{List: append(next, end...)}
+	if len(end) > 0 {
+		merged.List, merged.Overflow = trim(merged.List, MaxURLs, MaxBytes, func(e *Entry) bool { return e.SavedAt != 0 || m.lists[e.Via] })
 	}
 	merged.Overflow.Count += unlisted
 	return merged, m.err
+}
+
+// withUnlessSpent leaves out an entry that is nil, or whose tries are used up.
+func withUnlessSpent(list List, e *Entry) List {
+	if e == nil || e.Failures > eagerTries+rareTries {
+		return list
+	}
+	return list.With(e)
 }
 
 // doneWith returns what stays of an entry that the crawl has saved, or has found in the collection. It is nil unless another watch waits for it.
@@ -147,7 +161,6 @@ func (m *merger) doneWith(e *Entry) *Entry {
 	if len(others) == 0 {
 		return nil
 	}
-	e = proto.CloneOf(e)
 	e.Waiting, e.SavedAt, e.Failures, e.Rest = others, cmp.Or(e.SavedAt, m.Created.UnixNano()), 0, 0
 	return e
 }
@@ -155,7 +168,6 @@ func (m *merger) doneWith(e *Entry) *Entry {
 // waitingFor returns an entry that names the crawl's watch, if it is a link.
 func (m *merger) waitingFor(e *Entry) *Entry {
 	if m.Rules != 0 && !WayOf(e).IsEmbed() && !slices.Contains(e.Waiting, m.Rules) {
-		e = proto.CloneOf(e)
 		e.Waiting = append(e.Waiting[max(0, len(e.Waiting)+1-maxWaiting):], m.Rules)
 	}
 	return e
@@ -164,8 +176,10 @@ func (m *merger) waitingFor(e *Entry) *Entry {
 // readOutcomes returns how many failures it had no room for.
 func (m *merger) readOutcomes() (unlisted int64) {
 	matters := map[Key]bool{}
-	for _, way := range slices.Concat(m.Queued, m.Aside) {
-		matters[keyOf(way.URL, false)] = true
+	for _, ways := range [][]crawl.Entry{m.Queued, m.Aside} {
+		for _, way := range ways {
+			matters[keyOf(way.URL, false)] = true
+		}
 	}
 	bytes, ledToFile := 0, map[Key]bool{}
 	for row, err := range index.Each(m.Index.Rows(m.ctx, index.ByOffset)) {
@@ -230,7 +244,6 @@ func (m *merger) hasSaved(e *Entry) bool {
 // rested counts the crawl among the runs that an entry sits out.
 func (m *merger) rested(e *Entry) *Entry {
 	if e.Rest > 0 && m.TookUp && m.Owns(e) {
-		e = proto.CloneOf(e)
 		e.Rest--
 	}
 	return e
@@ -276,9 +289,9 @@ func (m *merger) entry(way crawl.Entry) *Entry {
 		way.Path, isSeed = first+way.Path, way.Path == ""
 		way.Depth = max(way.Depth+m.Lead, crawl.DepthOf(way.Path))
 	}
-	old := m.old[keyOf(way.URL, way.IsEmbed())]
+	old := m.old[keyOf(way.URL, way.IsEmbed())].decode()
 	if isSeed {
-		return proto.CloneOf(old)
+		return old
 	}
 	e := &Entry{Url: way.URL, Via: way.Via, Path: way.Path, Depth: way.Depth, Charset: way.Details.Get(crawl.Charset), Seeds: m.Seeds, Since: m.Created.UnixNano()}
 	if m.Retry == nil {
@@ -293,7 +306,7 @@ func (m *merger) entry(way crawl.Entry) *Entry {
 	}
 	crawls := slices.Compact(slices.Sorted(slices.Values(slices.Concat(old.Crawls, e.Crawls))))
 	if old.Depth <= e.Depth {
-		if e = proto.CloneOf(old); m.TookUp {
+		if e = old; m.TookUp {
 			e.Seeds, e.Seed, e.SeedKey = m.Seeds, way.Seed, cmp.Or(old.SeedKey, m.seedKeys[way.Seed])
 		}
 	}
@@ -321,7 +334,7 @@ func (m *merger) originOf(way crawl.Entry) origin {
 			if from.page = step.URL; step.Path != notFetched {
 				from.crawls = []string{m.Crawl}
 			}
-			if listed := m.old[keyOf(step.URL, true)]; listed != nil {
+			if listed := m.old[keyOf(step.URL, true)].decode(); listed != nil {
 				from = origin{pageOf(listed), append(slices.Clone(listed.Crawls), from.crawls...)}
 				break
 			}

@@ -1,39 +1,55 @@
 package backlogs
 
-import "google.golang.org/protobuf/proto"
+import "google.golang.org/protobuf/encoding/protowire"
 
 // trim drops the last entries of whichever seeds have the most. So one large crawl cannot push out the backlogs of its collection's watches.
 // Spare entries count as their seeds' last. They have been saved once, or a sitemap or feed will name them again.
-func trim(entries []*Entry, maxURLs, maxBytes int, isSpare func(*Entry) bool) ([]*Entry, Overflow) {
-	var overflow Overflow
-	places, counts, bytes := make([]int, len(entries)), map[uint64]int{}, 0
-	var urlsAt, bytesAt []int // by the place among the entries of the same seeds
-	place := func(i int, e *Entry) {
-		places[i] = counts[e.Seeds]
-		if counts[e.Seeds]++; places[i] == len(urlsAt) {
-			urlsAt, bytesAt = append(urlsAt, 0), append(bytesAt, 0)
-		}
-		urlsAt[places[i]]++
-		bytesAt[places[i]] += proto.Size(e)
+// It overwrites the list.
+func trim(list List, maxURLs, maxBytes int, isSpare func(*Entry) bool) (List, Overflow) {
+	count := 0
+	for range list.encoded() {
+		count++
 	}
+	if count <= maxURLs && len(list) <= maxBytes {
+		return list, Overflow{}
+	}
+	type summary struct {
+		seeds        uint64
+		bytes, place int // the place is among the entries of the same seeds
+		spare        bool
+	}
+	entries := make([]summary, 0, count)
+	for raw := range list.encoded() {
+		e := raw.decode()
+		entries = append(entries, summary{seeds: e.GetSeeds(), bytes: len(raw), spare: e == nil || isSpare(e)})
+	}
+	counts := map[uint64]int{}
+	var urlsAt, bytesAt []int // by place
 	for _, spare := range []bool{false, true} {
-		for i, e := range entries {
-			if isSpare(e) == spare {
-				place(i, e)
+		for i := range entries {
+			if e := &entries[i]; e.spare == spare {
+				e.place = counts[e.seeds]
+				if counts[e.seeds]++; e.place == len(urlsAt) {
+					urlsAt, bytesAt = append(urlsAt, 0), append(bytesAt, 0)
+				}
+				urlsAt[e.place]++
+				bytesAt[e.place] += e.bytes
 			}
 		}
 	}
-	kept, urls := 0, 0
+	kept, urls, bytes := 0, 0, 0
 	for ; kept < len(urlsAt) && urls+urlsAt[kept] <= maxURLs && bytes+bytesAt[kept] <= maxBytes; kept++ {
 		urls, bytes = urls+urlsAt[kept], bytes+bytesAt[kept]
 	}
-	rest := entries[:0]
-	for i, e := range entries {
-		if places[i] < kept {
-			rest = append(rest, e)
+	var overflow Overflow
+	rest := list[:0]
+	for raw := range list.encoded() {
+		if entries[0].place < kept {
+			rest = protowire.AppendBytes(rest, raw)
 		} else if overflow.Count++; overflow.Count == 1 {
-			overflow.Example = e.Url
+			overflow.Example = raw.decode().GetUrl()
 		}
+		entries = entries[1:]
 	}
 	return rest, overflow
 }

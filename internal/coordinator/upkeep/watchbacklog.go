@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -147,27 +146,24 @@ func (k *backlogKeeper) merge(ctx context.Context, change *rules.BacklogChange, 
 	} else if err != nil {
 		return err
 	}
-	entries, all := slices.Collect(before.All()), change.Crawls
-	read := entries
+	after, all := before, change.Crawls
 	for i, c := range all {
 		if i > 0 && (isLarge(c) || time.Now().After(end)) {
 			break
 		}
-		merged, err := k.add(ctx, entries, c)
+		merged, err := k.add(ctx, after, c)
 		if err != nil && i == 0 {
 			change.Crawls = all[:1]
 			return err
 		} else if err != nil { // Its failures count once it is the first.
 			break
 		}
-		entries, change.Crawls = merged.Entries, all[:i+1]
+		after, change.Crawls = merged.List, all[:i+1]
 		if overflow := merged.Overflow; overflow.Count > 0 {
 			change.Overflows[c.ID] = &wire.Warning{Code: string(crawl.WarnBacklogFull), Count: overflow.Count, Example: overflow.Example[:min(len(overflow.Example), 200)]}
 		}
 	}
-	if slices.Equal(entries, read) { // Most runs of a watch change nothing, and a large list takes long to encode.
-		return nil
-	} else if after := backlogs.ListOf(entries); !bytes.Equal(before, after) {
+	if !bytes.Equal(before, after) { // Most runs of a watch change nothing.
 		writing, cancel := context.WithTimeout(ctx, time.Minute)
 		defer cancel()
 		change.After = &wire.Backlog{DoubtedAt: change.After.GetDoubtedAt()}
@@ -177,8 +173,8 @@ func (k *backlogKeeper) merge(ctx context.Context, change *rules.BacklogChange, 
 	return nil
 }
 
-// add returns a backlog's entries after one more crawl.
-func (k *backlogKeeper) add(ctx context.Context, entries []*backlogs.Entry, c ledger.Crawl) (backlogs.Merged, error) {
+// add returns a backlog after one more crawl.
+func (k *backlogKeeper) add(ctx context.Context, list backlogs.List, c ledger.Crawl) (backlogs.Merged, error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout+time.Duration(c.Head.Position.Saved)*time.Millisecond)
 	defer cancel()
 	remains, err := partition.ReadRemains(ctx, k.cfg.Store, &c.Spec, c.Head.Position)
@@ -196,5 +192,5 @@ func (k *backlogKeeper) add(ctx context.Context, entries []*backlogs.Entry, c le
 	if remains.Index, err = k.indexer.index.Latest(ctx, k.indexer.catalog.ArchiveOf(c.ID)); err != nil {
 		return backlogs.Merged{}, err
 	}
-	return backlogs.Merge(ctx, entries, remains)
+	return backlogs.Merge(ctx, list, remains)
 }
