@@ -3,7 +3,9 @@ package archive
 // A saved page spares a later crawl its request only if what it leads to was looked after too.
 
 import (
+	"fmt"
 	"hash/fnv"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -17,7 +19,7 @@ func ReachOf(spec *crawl.Spec) *wire.Reach {
 	rules := &spec.Scope
 	r := &wire.Reach{
 		Kind: rules.Kind, Seeds: digestOf(spec.Seeds...) + digestOf(spec.SeedList), MaxDepth: math.MaxInt32, Embeds: rules.Embeds, OnlyNew: spec.OnlyNew != nil,
-		LinkedFiles: rules.TakesLinkedFiles(),
+		LinkedFiles: rules.TakesLinkedFiles(), Manner: mannerOf(spec),
 	}
 	if r.Kind == crawl.ScopePrefix && !slices.ContainsFunc(spec.Seeds, func(seed string) bool { return strings.Count(seed, "/") > len("///") }) {
 		r.Kind = crawl.ScopeHost
@@ -32,6 +34,15 @@ func ReachOf(spec *crawl.Spec) *wire.Reach {
 		r.Exclude = append(r.Exclude, digestOf(pattern))
 	}
 	return r
+}
+
+// mannerOf is a digest of the settings by which a crawl can get pages that another crawl of the same scope has missed.
+// Warnings advise to change them. It leaves out secrets, because a coordinator has those only encrypted.
+func mannerOf(spec *crawl.Spec) uint64 {
+	return digestOf(fmt.Sprintln(
+		spec.Politeness.Robots, spec.Politeness.Nofollow == crawl.RobotsIgnore, spec.Scope.SkipTraps,
+		spec.UserAgent, slices.Sorted(maps.Keys(spec.Headers)), spec.SharesCookies(), spec.VerifyTLS == nil || *spec.VerifyTLS,
+	))
 }
 
 // digestOf is the same for any order.
@@ -50,6 +61,7 @@ type Coverage struct {
 	// Cut says that a limit or a cancel has kept it from URLs, of which its index has no entry. CutEmbeds says that those may be embeds.
 	Cut, CutEmbeds             bool
 	outside, excluded, tooDeep bool
+	missed                     bool // a site, or a rule that it obeyed, has kept it from some URL
 	unlisted                   bool // no backlog has what has gone wrong in it
 }
 
@@ -67,6 +79,7 @@ func (m Manifest) Coverage() Coverage {
 		reach: m.Reach, CutEmbeds: end.GetDiscovered() > end.GetSaved()+end.GetFailed()+stopped,
 		outside: skipped(crawl.SkipScope) > 0, excluded: skipped(crawl.SkipExcluded) > 0, tooDeep: skipped(crawl.SkipDepth) > 0,
 		unlisted: m.Head.GetBacklogMark() == "",
+		missed:   len(end.GetWarnings()) > 0 || end.GetFailed()+skipped(crawl.SkipNofollow, crawl.FailRobots) > 0,
 	}
 	c.Cut = c.CutEmbeds || stopped+skipped(crawl.FailHostPages, crawl.FailHostBytes, crawl.FailDomainPages, crawl.FailDomainBytes, crawl.FailLinkedFiles, crawl.SkipBacklog) > 0
 	return c
@@ -84,6 +97,8 @@ func (c Coverage) Covers(depth uint32, later *wire.Reach, laterDepth uint32) boo
 	switch {
 	case later.Embeds && !own.GetEmbeds(), c.excluded && lacksAny(later.Exclude, own.GetExclude()), (c.Cut || c.unlisted) && otherSeeds:
 		return false
+	case c.missed && own.GetManner() != later.Manner:
+		return false
 	case further <= 0:
 		return true
 	case depth > laterDepth && own.GetMaxDepth() > later.MaxDepth: // The backlog may have the page's links too deep for the later crawl.
@@ -98,7 +113,7 @@ func (c Coverage) Covers(depth uint32, later *wire.Reach, laterDepth uint32) boo
 
 // Precedes reports whether the crawl has taken up all that a later one would of the crawls before it.
 func (c Coverage) Precedes(later *wire.Reach) bool {
-	c.Cut, c.unlisted, c.outside, c.excluded, c.tooDeep = false, false, true, true, true // Its skips leave out those crawls' pages.
+	c.Cut, c.unlisted, c.missed, c.outside, c.excluded, c.tooDeep = false, false, false, true, true, true // Its skips leave out those crawls' pages.
 	return c.reach.GetOnlyNew() && c.Covers(0, later, 0)
 }
 
