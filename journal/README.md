@@ -218,6 +218,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 204 | [A second discard, lists after a deletion, and links that expire in a browser](204-discards-and-lists.md) |
 | 220 | [A search index whose segments know no members](220-segments-that-know-no-members.md) |
 | 221 | [A page that kills the job that indexes it](221-a-page-that-kills-the-indexer.md) |
+| [205](205-a-backlog-takes-pages-back.md) | A backlog takes back the pages of a crawl that leaves |
 
 ## Bugs
 Each bug that was known at format 8 or found since has a file in [bugs](bugs). An earlier one stands at the end of the decision that it changed. "Open" there means open at the time; the [known issues](../docs/known-issues.md) are those of today.

@@ -43,7 +43,7 @@ func TestARunWarnsOnceIfItsBacklogMayBeIncomplete(t *testing.T) {
 					n.move(older, "news")
 				}
 				time.Sleep(time.Minute)
-				if c := n.crawl(o, cutShort); warnsOfBacklogGaps(c) != (event != "nothing") {
+				if c := n.crawl(o, cutShort); warnsOfBacklogGaps(c) != (event == "lost" || event == "moved in") {
 					n.Errorf("the next run warns %+v", c.Warnings)
 				}
 				n.crawl(o, `"politeness": {"delay_ms": 0}`) // This is the advice.
@@ -54,6 +54,39 @@ func TestARunWarnsOnceIfItsBacklogMayBeIncomplete(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// No saved page shows these links, so only the crawl that leaves can tell of them.
+func TestLinksThatASeedsScriptWroteComeBackWhenTheRunThatSavedThemLeaves(t *testing.T) {
+	t.Parallel()
+	for _, how := range []string{"deleted", "moved"} {
+		for when, wait := range map[string]time.Duration{"at once": 0, "later": 20 * time.Minute} {
+			t.Run(how+" "+when, func(t *testing.T) {
+				inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+					n.call("POST /v1/collections", `{"name": "other"}`, nil)
+					n.startRenderer()
+					const watch = onlyNew + `, "render": "all"`
+					o := n.open(outlet{listed: 20, articles: 20, scripted: true})
+					n.crawl(o, watch+`, "limits": {"max_pages": 14}`)
+					n.edit(func() { o.listed, o.articles = 2, 22 })
+					second := n.crawl(o, watch)
+					n.wantAskedFor(o, "/story/20", true)
+					if time.Sleep(wait); how == "deleted" {
+						n.delete(second)
+					} else {
+						n.move(second, "other")
+					}
+					if c := n.crawl(o, watch); warnsOfBacklogGaps(c) {
+						n.Errorf("the run warns %+v", c.Warnings)
+					}
+					n.wantAskedFor(o, "/story/20", true)
+					n.crawl(o, watch)
+					n.wantAskedFor(o, "/story/20", false)
+					n.await("the backlog is empty", func() bool { objects, _ := n.storedBacklogs(); return objects == 0 })
+				})
+			})
+		}
 	}
 }
 

@@ -78,15 +78,28 @@ type merger struct {
 	err      error
 }
 
-// Merge returns a backlog after a crawl. What the crawl has not touched keeps its place. What it has left pending goes to the
-// end, and behind that goes what has failed. So no group of entries can keep the runs from the others.
-func Merge(ctx context.Context, list List, r *Remains) (Merged, error) {
+func newMerger(ctx context.Context, list List, r *Remains) *merger {
 	m := &merger{Remains: r, ctx: ctx, old: map[Key]encodedEntry{}, outcomes: map[Key]*outcome{}, origins: map[string]origin{}, seedKeys: map[uint32]uint64{}, lists: map[string]bool{}}
 	m.Numbers = SeedNumbers{}
 	for raw := range list.encoded() {
 		key, _ := raw.glance()
 		m.old[key] = raw
 	}
+	return m
+}
+
+func (m *merger) noteIfSeed(e *index.Entry) {
+	if m.Retry == nil && (crawl.Entry{Path: e.Hops}).IsSeed() {
+		if m.Numbers.Add(e.URL, uint32(e.Seed)); e.Hops == "" && len(m.seedKeys) < maxSeedNumbers {
+			m.seedKeys[uint32(e.Seed)] = SeedKey(e.URL)
+		}
+	}
+}
+
+// Merge returns a backlog after a crawl. What the crawl has not touched keeps its place. What it has left pending goes to the
+// end, and behind that goes what has failed. So no group of entries can keep the runs from the others.
+func Merge(ctx context.Context, list List, r *Remains) (Merged, error) {
+	m := newMerger(ctx, list, r)
 	unlisted := r.Unread + m.readOutcomes()
 	moved, settled, wanted := map[Key]bool{}, map[Key]bool{}, map[Key]bool{}
 	var end List
@@ -190,11 +203,7 @@ func (m *merger) readOutcomes() (unlisted int64) {
 		if e.IsRobots() || e.Name() != e.URL {
 			continue
 		}
-		if m.Retry == nil && (crawl.Entry{Path: e.Hops}).IsSeed() {
-			if m.Numbers.Add(e.URL, uint32(e.Seed)); e.Hops == "" && len(m.seedKeys) < maxSeedNumbers {
-				m.seedKeys[uint32(e.Seed)] = SeedKey(e.URL)
-			}
-		}
+		m.noteIfSeed(&e)
 		if e.Kind == index.KindList && len(m.lists) < maxLists {
 			m.lists[strings.Clone(e.URL)] = true
 		}
