@@ -17,6 +17,8 @@ The deletion or move adds the crawl to the backlog's *leavers*, in the same tran
 
 Only a collection that has had a watch takes pages back, so no other keeps a list of deleted URLs. If the leader cannot read the leaver or has no room, the backlog is doubted and the next run warns.
 
+At first the pages stayed listed after the collection's last crawl was deleted. Four tests then found that the tenant was still charged. An empty collection now drops the entries that were taken back.
+
 ## Costs and gaps
 - A user who deletes runs to make room has their pages fetched again. `keep_days` does not have that effect.
 - The search of saved pages stays. A page comes back with the depth and the seed that it had in the leaver, which may be too deep for the watch. The search finds the watch's own way to it, unless a script wrote that link. That last case does not warn.

@@ -292,16 +292,17 @@ type BacklogEntry struct {
 	Depth         uint32                 `protobuf:"varint,4,opt,name=depth,proto3" json:"depth,omitempty"`
 	Seed          uint32                 `protobuf:"varint,5,opt,name=seed,proto3" json:"seed,omitempty"`
 	Charset       string                 `protobuf:"bytes,6,opt,name=charset,proto3" json:"charset,omitempty"`
-	Page          string                 `protobuf:"bytes,7,opt,name=page,proto3" json:"page,omitempty"`                             // the page that led to it, if via is only an embed or a redirect of that page
-	Seeds         uint64                 `protobuf:"fixed64,8,opt,name=seeds,proto3" json:"seeds,omitempty"`                         // of the crawl that listed it, as in Reach
-	Since         int64                  `protobuf:"varint,9,opt,name=since,proto3" json:"since,omitempty"`                          // when that crawl was made. The ages in only_new count from then
-	Crawls        []string               `protobuf:"bytes,10,rep,name=crawls,proto3" json:"crawls,omitempty"`                        // whose pages lack it, if it is an embed
-	Failures      int32                  `protobuf:"varint,11,opt,name=failures,proto3" json:"failures,omitempty"`                   // the crawls in which it has gone wrong
-	Rest          int32                  `protobuf:"varint,12,opt,name=rest,proto3" json:"rest,omitempty"`                           // how many runs pass before its next try
-	SeedKey       uint64                 `protobuf:"fixed64,13,opt,name=seed_key,json=seedKey,proto3" json:"seed_key,omitempty"`     // the backlogs.SeedKey of the seed that led to it; zero if that is not known
-	Waiting       []uint64               `protobuf:"fixed64,14,rep,packed,name=waiting,proto3" json:"waiting,omitempty"`             // the Rules of the watches that have listed the link, and are not done with it
-	SavedAt       int64                  `protobuf:"varint,15,opt,name=saved_at,json=savedAt,proto3" json:"saved_at,omitempty"`      // when a crawl with other rules saved the link; zero if none has
-	DoubtedIn     string                 `protobuf:"bytes,16,opt,name=doubted_in,json=doubtedIn,proto3" json:"doubted_in,omitempty"` // the last crawl whose capture of the URL may have another URL's content
+	Page          string                 `protobuf:"bytes,7,opt,name=page,proto3" json:"page,omitempty"`                              // the page that led to it, if via is only an embed or a redirect of that page
+	Seeds         uint64                 `protobuf:"fixed64,8,opt,name=seeds,proto3" json:"seeds,omitempty"`                          // of the crawl that listed it, as in Reach
+	Since         int64                  `protobuf:"varint,9,opt,name=since,proto3" json:"since,omitempty"`                           // when that crawl was made. The ages in only_new count from then
+	Crawls        []string               `protobuf:"bytes,10,rep,name=crawls,proto3" json:"crawls,omitempty"`                         // whose pages lack it, if it is an embed
+	Failures      int32                  `protobuf:"varint,11,opt,name=failures,proto3" json:"failures,omitempty"`                    // the crawls in which it has gone wrong
+	Rest          int32                  `protobuf:"varint,12,opt,name=rest,proto3" json:"rest,omitempty"`                            // how many runs pass before its next try
+	SeedKey       uint64                 `protobuf:"fixed64,13,opt,name=seed_key,json=seedKey,proto3" json:"seed_key,omitempty"`      // the backlogs.SeedKey of the seed that led to it; zero if that is not known
+	Waiting       []uint64               `protobuf:"fixed64,14,rep,packed,name=waiting,proto3" json:"waiting,omitempty"`              // the Rules of the watches that have listed the link, and are not done with it
+	SavedAt       int64                  `protobuf:"varint,15,opt,name=saved_at,json=savedAt,proto3" json:"saved_at,omitempty"`       // when a crawl with other rules saved the link; zero if none has
+	DoubtedIn     string                 `protobuf:"bytes,16,opt,name=doubted_in,json=doubtedIn,proto3" json:"doubted_in,omitempty"`  // the last crawl whose capture of the URL may have another URL's content
+	TakenBack     bool                   `protobuf:"varint,17,opt,name=taken_back,json=takenBack,proto3" json:"taken_back,omitempty"` // it is listed only because a crawl that had saved it has left
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -446,6 +447,13 @@ func (x *BacklogEntry) GetDoubtedIn() string {
 		return x.DoubtedIn
 	}
 	return ""
+}
+
+func (x *BacklogEntry) GetTakenBack() bool {
+	if x != nil {
+		return x.TakenBack
+	}
+	return false
 }
 
 // Member is an ended crawl as a collection has it.
@@ -1196,7 +1204,7 @@ const file_collection_proto_rawDesc = "" +
 	"\aleft_at\x18\x05 \x01(\x03R\x06leftAt\"2\n" +
 	"\x06Leaver\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x12\n" +
-	"\x04urls\x18\x02 \x01(\x03R\x04urls\"\x81\x03\n" +
+	"\x04urls\x18\x02 \x01(\x03R\x04urls\"\xa0\x03\n" +
 	"\fBacklogEntry\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x10\n" +
 	"\x03via\x18\x02 \x01(\tR\x03via\x12\x12\n" +
@@ -1215,7 +1223,9 @@ const file_collection_proto_rawDesc = "" +
 	"\awaiting\x18\x0e \x03(\x06R\awaiting\x12\x19\n" +
 	"\bsaved_at\x18\x0f \x01(\x03R\asavedAt\x12\x1d\n" +
 	"\n" +
-	"doubted_in\x18\x10 \x01(\tR\tdoubtedIn\"\xac\x02\n" +
+	"doubted_in\x18\x10 \x01(\tR\tdoubtedIn\x12\x1d\n" +
+	"\n" +
+	"taken_back\x18\x11 \x01(\bR\ttakenBack\"\xac\x02\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x12\n" +
 	"\x04urls\x18\x02 \x01(\x03R\x04urls\x12\x14\n" +

@@ -3950,6 +3950,7 @@ type Reach struct {
 	Embeds        bool                   `protobuf:"varint,6,opt,name=embeds,proto3" json:"embeds,omitempty"`
 	OnlyNew       bool                   `protobuf:"varint,7,opt,name=only_new,json=onlyNew,proto3" json:"only_new,omitempty"`
 	LinkedFiles   bool                   `protobuf:"varint,177,opt,name=linked_files,json=linkedFiles,proto3" json:"linked_files,omitempty"` // from any host
+	Manner        uint64                 `protobuf:"fixed64,205,opt,name=manner,proto3" json:"manner,omitempty"`                             // a digest of how the crawl asks, and of the rules that it obeys
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4038,6 +4039,13 @@ func (x *Reach) GetLinkedFiles() bool {
 		return x.LinkedFiles
 	}
 	return false
+}
+
+func (x *Reach) GetManner() uint64 {
+	if x != nil {
+		return x.Manner
+	}
+	return 0
 }
 
 // Owner is the tenant to which a crawl's use of shared things is charged.
@@ -4628,7 +4636,7 @@ const file_head_proto_rawDesc = "" +
 	"\x05files\x18\x05 \x03(\v2\x15.fairshare.SealedFileR\x05files\x12\x1b\n" +
 	"\tsigned_in\x18\x06 \x01(\bR\bsignedIn\x12#\n" +
 	"\rwarns_damaged\x18\a \x01(\bR\fwarnsDamaged\x12&\n" +
-	"\x05reach\x18\b \x01(\v2\x10.fairshare.ReachR\x05reach\"\xd9\x01\n" +
+	"\x05reach\x18\b \x01(\v2\x10.fairshare.ReachR\x05reach\"\xf2\x01\n" +
 	"\x05Reach\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x14\n" +
 	"\x05seeds\x18\x02 \x01(\x06R\x05seeds\x12\x18\n" +
@@ -4637,7 +4645,8 @@ const file_head_proto_rawDesc = "" +
 	"\tmax_depth\x18\x05 \x01(\x03R\bmaxDepth\x12\x16\n" +
 	"\x06embeds\x18\x06 \x01(\bR\x06embeds\x12\x19\n" +
 	"\bonly_new\x18\a \x01(\bR\aonlyNew\x12\"\n" +
-	"\flinked_files\x18\xb1\x01 \x01(\bR\vlinkedFiles\"B\n" +
+	"\flinked_files\x18\xb1\x01 \x01(\bR\vlinkedFiles\x12\x17\n" +
+	"\x06manner\x18\xcd\x01 \x01(\x06R\x06manner\"B\n" +
 	"\x05Owner\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12!\n" +
 	"\ftotal_weight\x18\x02 \x01(\x05R\vtotalWeight\"\xab\x01\n" +

@@ -322,6 +322,7 @@ func (m *merger) entry(way crawl.Entry) *Entry {
 	if len(crawls) > maxLacking {
 		crawls = slices.Delete(crawls, 1, 1+len(crawls)-maxLacking)
 	}
+	e.TakenBack = false
 	e.Failures, e.Rest, e.Crawls, e.Waiting, e.SavedAt, e.DoubtedIn = old.Failures, old.Rest, crawls, old.Waiting, 0, old.DoubtedIn
 	return m.waitingFor(e)
 }

@@ -39,6 +39,7 @@ func TakeBack(ctx context.Context, list List, r *Remains) (Merged, error) {
 		if old := m.old[keyOf(way.URL, false)].decode(); old != nil && old.SavedAt == 0 { // It keeps its place.
 			continue
 		} else if entry := m.entry(way); entry != nil && !back[KeyOf(entry)] {
+			entry.TakenBack = true
 			back[KeyOf(entry)], end = true, end.With(entry)
 		}
 	}
@@ -57,6 +58,16 @@ func TakeBack(ctx context.Context, list List, r *Remains) (Merged, error) {
 		next = protowire.AppendBytes(next, raw)
 	}
 	return Merged{List: next, Overflow: Overflow{Count: unlisted}}, m.err
+}
+
+// WithoutTakenBack returns the backlog of a collection whose last crawl has left. No run is left that has relied on a leaver.
+func (l List) WithoutTakenBack() (rest List) {
+	for e := range l.All() {
+		if !e.TakenBack {
+			rest = rest.With(e)
+		}
+	}
+	return rest
 }
 
 // MayLack reports whether a backlog with one mark may lack URLs of a crawl that has another.

@@ -174,7 +174,9 @@ func (k *backlogKeeper) merge(ctx context.Context, change *rules.BacklogChange, 
 		return err
 	}
 	after, all := before, change.Crawls
-	if len(change.After.Leavers) > 0 {
+	if change.IsEmpty {
+		after, change.After.Leavers = before.WithoutTakenBack(), nil
+	} else if len(change.After.Leavers) > 0 {
 		if after, err = k.takeBack(ctx, before, change.After, end); err != nil {
 			return err
 		}

@@ -96,6 +96,7 @@ type DueBacklog struct {
 	SignedIn   bool
 	Backlog    *wire.Backlog
 	Crawls     []Crawl
+	IsEmpty    bool // the collection has no crawl, and the backlog has leavers
 }
 
 // DueBacklogs returns the backlogs that lack crawls, the one that has waited longest first.
@@ -133,6 +134,9 @@ func (s *Collections) DueBacklogs() (due []DueBacklog) {
 				due = append(due, DueBacklog{Collection: record, SignedIn: signedIn, Backlog: b})
 			}
 		}
+	}
+	for i, d := range due {
+		due[i].IsEmpty = len(d.Backlog.GetLeavers()) > 0 && s.describeCollection(d.Collection).Crawls == 0
 	}
 	slices.SortFunc(due[lacking:], func(a, b DueBacklog) int { return cmp.Compare(a.Backlog.LeftAt, b.Backlog.LeftAt) })
 	return due
