@@ -60,10 +60,10 @@ func (b *Builder) Add(title, text string) {
 	length := 1 - lengthShare + lengthShare*float64(place-start)/usualLength
 	for _, d := range b.touched {
 		count := float64(d.inText)/length + titleWeight*float64(d.inTitle)
-		weight := [1]byte{byte(math.Ceil(math.MaxUint8 * count / (count + saturation)))}
+		weight := byte(math.Ceil(maxWeight * count / (count + saturation)))
 		b.bytes -= int64(cap(d.weights) + cap(d.places))
-		d.weights = appendEntry(d.weights, weightRows, b.docs-d.lastDoc, weight[:])
-		d.places = appendEntry(d.places, placeRows, b.docs-d.lastDoc, d.gaps)
+		d.weights = appendWeight(d.weights, b.docs-d.lastDoc, weight)
+		d.places = appendPlaces(d.places, b.docs-d.lastDoc, d.gaps)
 		b.bytes += int64(cap(d.weights) + cap(d.places))
 		d.lastDoc, d.gaps, d.lastPlace, d.inTitle, d.inText = b.docs, d.gaps[:0], 0, 0, 0
 	}
@@ -98,10 +98,10 @@ func (b *Builder) Rows() []index.Rows {
 	weights, places := packer{kind: weightRows}, packer{kind: placeRows}
 	for i, d := range drafts {
 		for e := entriesOf(weightRows, string(d.weights)); e.next(); {
-			weights.add(d.word, e.doc, e.data)
+			weights.add(d.word, e.doc, &e)
 		}
 		for e := entriesOf(placeRows, string(d.places)); e.next(); {
-			places.add(d.word, e.doc, e.data)
+			places.add(d.word, e.doc, &e)
 		}
 		drafts[i] = nil
 	}

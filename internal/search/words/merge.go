@@ -78,7 +78,7 @@ func moveRun(sources []*source, word string, out *packer) []*source {
 		}
 	}
 	for s := sources[first]; s.doc <= until && len(out.rows) < mergedRows; {
-		out.add(word, s.doc, s.row.data)
+		out.add(word, s.doc, &s.row)
 		if s.advance(); s.ended || s.word != word {
 			return slices.Delete(sources, first, first+1)
 		}

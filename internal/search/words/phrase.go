@@ -43,7 +43,7 @@ func (p *phrase) start(ctx context.Context, checks *errgroup.Group) {
 	var starts []int // of the stripes
 Docs:
 	for _, doc := range lists[0].docs {
-		weight, isFar := byte(255), len(starts) == 0
+		weight, isFar := byte(maxWeight), len(starts) == 0
 		for i, l := range lists {
 			if at[i] = l.seek(at[i], doc); !l.has(at[i], doc) {
 				continue Docs
@@ -134,7 +134,7 @@ type stream struct {
 
 // gapsOf takes documents in order. It returns nothing once a read has failed.
 func (s *stream) gapsOf(doc int) string {
-	for s.row.data == "" || s.row.doc < doc {
+	for s.row.gaps == "" || s.row.doc < doc {
 		if !s.row.next() {
 			value, more := <-s.rows
 			if !more {
@@ -143,7 +143,7 @@ func (s *stream) gapsOf(doc int) string {
 			s.row = entriesOf(placeRows, value)
 		}
 	}
-	return s.row.data
+	return s.row.gaps
 }
 
 // places steps through those of a word in one document. It counts from where the phrase would begin.

@@ -131,9 +131,9 @@ func (t Table) list(ctx context.Context, s stem, pay Payer) (list, error) {
 		}
 		for e := entriesOf(weightRows, row.Value); e.next() && e.doc < t.Docs; {
 			if s.isPrefix {
-				greatest[e.doc] = max(greatest[e.doc], e.data[0])
+				greatest[e.doc] = max(greatest[e.doc], e.weight)
 			} else {
-				l.add(int32(e.doc), e.data[0])
+				l.add(int32(e.doc), e.weight)
 			}
 		}
 		return true

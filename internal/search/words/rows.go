@@ -4,7 +4,7 @@
 // tables, and Postings.Matches ranks the documents that its caller may see. Snippet shows where a text matches.
 //
 // Each word has two lists, with an entry for each document that has the word. An entry of the first list has the word's *weight*
-// in the document, which is one byte. An entry of the second has the word's *places*, which only phrases need. A list is cut into
+// in the document, which is a small number. An entry of the second has the word's *places*, which only phrases need. A list is cut into
 // rows, whose keys end with their last documents, so a search can skip to any document. A row is complete in itself.
 //
 // A weight depends on nothing but its own document. So a merge copies weights, and a hidden document cannot change another's.
@@ -17,10 +17,15 @@ import (
 )
 
 // The kinds of row. A table's other kinds must sort before them. A key goes on with the word, a zero, and the row's last document.
-// A value is entries, each of which begins with how far its document lies behind the one before, or behind zero.
+// A value is entries. Each begins with a varint, whose high bits say how far its document lies behind the one before, or behind zero.
 const (
-	weightRows = "V" // An entry goes on with the weight.
-	placeRows  = "W" // An entry goes on with a length in bytes, and the gaps between places.
+	weightRows = "V" // The low weightBits are the weight.
+	placeRows  = "W" // The low lengthBits are a length in bytes, or zero if a varint with that follows. Then come the gaps between places.
+)
+
+const (
+	weightBits, lengthBits = 6, 3
+	maxWeight              = 1<<weightBits - 1
 )
 
 // rowBytes is about the longest that a row gets.
@@ -54,8 +59,9 @@ type entries struct {
 	rest      string
 	hasPlaces bool
 
-	doc  int
-	data string // the weight, or the gaps
+	doc    int
+	weight byte
+	gaps   string
 }
 
 func entriesOf(kind, value string) entries { return entries{rest: value, hasPlaces: kind == placeRows} }
@@ -64,21 +70,29 @@ func (e *entries) next() bool {
 	if e.rest == "" {
 		return false
 	}
-	gap, rest := cutNumber(e.rest)
-	length := 1
-	if e.hasPlaces {
+	head, rest := cutNumber(e.rest)
+	if !e.hasPlaces {
+		e.doc, e.weight, e.rest = e.doc+head>>weightBits, byte(head&maxWeight), rest
+		return true
+	}
+	length := head & (1<<lengthBits - 1)
+	if length == 0 {
 		length, rest = cutNumber(rest)
 	}
-	e.doc, e.data, e.rest = e.doc+gap, rest[:length], rest[length:]
+	e.doc, e.gaps, e.rest = e.doc+head>>lengthBits, rest[:length], rest[length:]
 	return true
 }
 
-func appendEntry[T string | []byte](to []byte, kind string, gap int, data T) []byte {
-	to = binary.AppendUvarint(to, uint64(gap))
-	if kind == placeRows {
-		to = binary.AppendUvarint(to, uint64(len(data)))
+func appendWeight(to []byte, behind int, weight byte) []byte {
+	return binary.AppendUvarint(to, uint64(behind)<<weightBits|uint64(weight))
+}
+
+func appendPlaces[T string | []byte](to []byte, behind int, gaps T) []byte {
+	head, length := uint64(behind)<<lengthBits, uint64(len(gaps))
+	if length < 1<<lengthBits {
+		return append(binary.AppendUvarint(to, head|length), gaps...)
 	}
-	return append(to, data...)
+	return append(binary.AppendUvarint(binary.AppendUvarint(to, head), length), gaps...)
 }
 
 // A packer cuts lists into rows. It takes entries in the order of their words, and then of their documents.
@@ -91,11 +105,16 @@ type packer struct {
 	value []byte
 }
 
-func (p *packer) add(word string, doc int, data string) {
+// add copies the entry at which e is, under a document's number.
+func (p *packer) add(word string, doc int, e *entries) {
 	if len(p.value) >= rowBytes || word != p.word {
 		p.endRow()
 	}
-	p.value = appendEntry(p.value, p.kind, doc-p.last, data)
+	if e.hasPlaces {
+		p.value = appendPlaces(p.value, doc-p.last, e.gaps)
+	} else {
+		p.value = appendWeight(p.value, doc-p.last, e.weight)
+	}
 	p.word, p.last = word, doc
 }
 
