@@ -6,6 +6,7 @@ import (
 )
 
 func TestAWorkerIndexesTheTextOfAPDF(t *testing.T) {
+	long(t)
 	t.Parallel()
 	const minutes = `%PDF-1.4
 1 0 obj<</Type/Catalog/Pages 2 0 R>>endobj

@@ -2,6 +2,7 @@ package links
 
 import (
 	"bytes"
+	"strings"
 	"unicode"
 	"unicode/utf8"
 
@@ -24,13 +25,24 @@ func Text(body []byte, contentType string) (title, text string) {
 		}
 		return "", string(shown.text)
 	}
-	f := Finder{scanner: htmlScanner{follow: func(ref) {}, shownText: shown}, charset: charset{settled: true}}
 	if formatOf("", contentType) == formatXHTML {
-		f.scanner.scan(page, formatXHTML)
-	} else {
-		f.scanner.scan(page, formatHTML)
+		return shown.scan(page, formatXHTML)
 	}
-	return f.title(), string(shown.text)
+	return shown.scan(page, formatHTML)
+}
+
+// OwnWords returns a page's title and text on one line, without the labels of its links, and without what it tells browsers that run no scripts.
+func OwnWords(page []byte) string {
+	page, _ = Decode(page, "text/html")
+	title, text := (&shownText{onlyOwn: true}).scan(page, formatHTML)
+	return strings.TrimSpace(title + " " + strings.ReplaceAll(text, "\n", " "))
+}
+
+// scan takes markup in UTF-8.
+func (t *shownText) scan(page []byte, format format) (title, text string) {
+	f := Finder{scanner: htmlScanner{follow: func(ref) {}, shownText: t}, charset: charset{settled: true}}
+	f.scanner.scan(page, format)
+	return f.title(), string(t.text)
 }
 
 // A shownText collects a page's text for the scanner. Its methods that the scanner calls do nothing if it is nil.
@@ -38,7 +50,8 @@ type shownText struct {
 	text      []byte
 	gap       byte // that is due before the next word, or zero
 	inTitle   bool // until the next tag
-	unshown   bool // within noframes or noembed
+	unshown   bool // within an element that it omits
+	onlyOwn   bool // see OwnWords
 	templates int  // that are open, apart from those that a browser shows
 }
 
@@ -91,7 +104,7 @@ func (t *shownText) open(name, attributes []byte, isEmpty bool) {
 	case isEmpty:
 	case element == atom.Template && (t.templates > 0 || !bytes.Contains(attributes, []byte("shadowrootmode"))):
 		t.templates++
-	case element == atom.Noframes || element == atom.Noembed:
+	case t.omits(element):
 		t.unshown = true
 	}
 }
@@ -102,12 +115,17 @@ func (t *shownText) close(name []byte) {
 		return
 	}
 	var buffer nameBuffer
-	switch t.inTitle = false; t.part(buffer.lower(name)) {
-	case atom.Template:
+	element := t.part(buffer.lower(name))
+	switch t.inTitle = false; {
+	case element == atom.Template:
 		t.templates = max(0, t.templates-1)
-	case atom.Noframes, atom.Noembed:
+	case t.omits(element):
 		t.unshown = false
 	}
+}
+
+func (t *shownText) omits(element atom.Atom) bool {
+	return element == atom.Noframes || element == atom.Noembed || t.onlyOwn && (element == atom.A || element == atom.Noscript)
 }
 
 // part notes how a tag parts the words around it.

@@ -28,7 +28,7 @@ func pdfOf(content string, forms ...string) []byte {
 
 // One test has all cases, since a child takes seconds to start.
 func TestAHostilePDFCostsOnlyItsOwnTenant(t *testing.T) {
-	if os.Getenv("FAIRSHARE_TEST_LONG") == "" {
+	if os.Getenv("FAIRSHARE_TEST_LONG") == "" || testing.Short() {
 		t.Skip("set FAIRSHARE_TEST_LONG=1")
 	}
 	r := NewReader()
