@@ -218,6 +218,8 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 204 | [A second discard, lists after a deletion, and links that expire in a browser](204-discards-and-lists.md) |
 | 216 | [Words in the index's tables](216-words-in-tables.md) |
 | 217 | [One extractor of text, and PDFs](217-one-extractor.md) |
+| 208 | [One load for each page](208-one-load-for-each-page.md) |
+| 209 | [Lists of thousands of batches](209-long-lists.md) |
 | 220 | [A search index whose segments know no members](220-segments-that-know-no-members.md) |
 | 221 | [A page that kills the job that indexes it](221-a-page-that-kills-the-indexer.md) |
 | [205](205-a-backlog-takes-pages-back.md) | A backlog takes back the pages of a crawl that leaves |

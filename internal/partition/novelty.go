@@ -88,7 +88,7 @@ func (p *results) judgeAgain(e crawl.Entry, result *wire.Result) (crawl.Entry, c
 	return e, verdict.Links
 }
 
-// judgeRendered is judge for the links that only a browser has found. Each round reports them
+// judgeRendered is judge for the links that only a browser has found. A load's last reply has them
 // all, so those that one drops come back if a later one shows something new.
 func (p *results) judgeRendered(page *wire.RenderPage, reply *wire.RenderReply) (crawl.Entry, crawl.Links) {
 	from, links, trail := rendering.Document(page), crawl.Links(reply.Links), string(page.OwnTrail)

@@ -3,6 +3,8 @@ package renderer
 import (
 	"bytes"
 	"errors"
+	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -75,6 +77,16 @@ func TestAPageIsLoadedAgainWhileItComesFurtherAndNotForEver(t *testing.T) {
 		}
 		if page.Loads != want {
 			t.Errorf("a page that gains %d files in each load had %d loads before its last, want %d", gain, page.Loads, want)
+		}
+	}
+}
+
+func TestAReplyNamesFewOfThePagesMisses(t *testing.T) {
+	for _, length := range []int{10, 1000, crawl.MaxURLBytes, 2 * maxAwaitedBytes} {
+		j, missing := &task{page: &wire.RenderPage{}}, slices.Repeat([]string{strings.Repeat("x", length)}, 100)
+		j.await(&j.RenderReply, missing)
+		if n := len(j.page.Missed); j.Missing != 100 || n == 0 || n > maxAwaited || n > 1 && n*length > maxAwaitedBytes {
+			t.Errorf("of 100 misses of %d bytes it counts %d, and names %d", length, j.Missing, n)
 		}
 	}
 }

@@ -63,12 +63,17 @@ func (t *tab) click() {
 		case c != nil:
 			r.press(c)
 			r.reportList()
-		case r.reloads < maxReloads:
+		case r.mayReload():
 			r.startOver()
 		default:
 			t.requests.leaveUnclicked(slices.ContainsFunc(r.all, func(c *control) bool { return c.isDue() && c.mayMatter() && c.detours == 0 }))
 		}
 	}
+}
+
+// mayReload is false of a long list, which would have to be gone through again.
+func (r *reader) mayReload() bool {
+	return r.reloads < maxReloads && r.requests.list.batches.Load() < maxVariants
 }
 
 // begin takes stock of a page that has just been loaded.
@@ -159,7 +164,7 @@ func (r *reader) press(c *control) {
 		r.requests.learnPager(c)
 	}
 	switch reloads := r.depart(c, p, from, notice); {
-	case reloads && (p == showsContent || p == unknown && notice.isAlone) && r.reloads < maxReloads:
+	case reloads && (p == showsContent || p == unknown && notice.isAlone) && r.mayReload():
 		r.reload()
 		r.judgeReload(c, notice)
 	case o.left:
@@ -218,7 +223,7 @@ func (r *reader) goBack(to string) {
 	if r.effects(r.last); r.url == to {
 		r.last = nil
 		r.take(r.look(), false)
-	} else if r.present = nil; r.reloads < maxReloads {
+	} else if r.present = nil; r.mayReload() {
 		r.startOver()
 	}
 }

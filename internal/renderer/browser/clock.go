@@ -113,8 +113,10 @@ func (t *tab) idle() bool {
 // rests is idle, but for the requests that we have yet to answer.
 func (t *tab) rests() bool {
 	events := t.events.Load()
-	if t.jail.busy() || t.jail.busy() {
-		return false
+	for range 2 {
+		if t.jail.busy() {
+			return false
+		}
 	}
 	do(t, "", browser.GetVersion, cdp.Empty{})
 	return t.events.Load() == events

@@ -47,8 +47,13 @@
   const pointing = new WeakMap();
   const points = (e) => (pointing.has(e) || pointing.set(e, getComputedStyle(e).cursor.match(/pointer|zoom-in/)), pointing.get(e));
   const listens = (e) => !roots.has(e) && (listening.has(e) || e.onclick || e.__click || e.$$click); // Svelte and Solid keep theirs so.
+  const scan = tools.newScan(body);
+  let isLong = false;
+  let candidates = []; // A long list's buttons, which may be hidden for now.
   const find = () => {
-    const all = elements(body());
+    const looked = scan(candidates);
+    isLong = looked.isPart;
+    const all = isLong ? looked.all.filter((e) => !within(e, "head")) : looked.all;
     const found = new Set(all.filter((e) => is(e, selector) || (points(e) && (listens(e) || !points(parent(e))) && !within(e, "label"))));
     const around = new Set([...found].flatMap((e) => lineage(parent(e), 30)));
     for (const e of all.filter((e) => !found.has(e) && listens(e))) {
@@ -56,6 +61,7 @@
       const row = e.localName !== "tr" && real(e, "children").length > 1 && [...real(e, "children")].every((child) => child.localName === e.firstElementChild.localName);
       if (!around.has(e)) (row ? [...real(e, "children")] : [e]).forEach((item) => found.add(item));
     }
+    candidates = all.filter((e) => found.has(e) && (!address(e) || e === pressed)).slice(-200);
     return all.filter((e) => found.has(e) && isUsable(e)).flatMap((e) => (e.localName === "select" ? [...e.options].filter((o) => !o.disabled) : e));
   };
   const isUsable = (e) => {
@@ -166,7 +172,7 @@
       usable = usable.filter((e) => kept.has(e));
     }
     const all = usable.map((e) => [e, family(e)]);
-    const shown = all.filter(([e]) => address(e)).length < FEW_LINKS ? body().innerText : "";
+    const shown = !isLong && all.filter(([e]) => address(e)).length < FEW_LINKS ? body().innerText : "";
     smallPage = shown.length < LITTLE_TEXT ? " " + shown : "";
     for (const [e, kin] of all) {
       const title = is(e, "[role=combobox],[aria-haspopup]:not(a)") ? "" : address(e) || label(e); // A menu's button names what was chosen last.
@@ -241,6 +247,7 @@
   tools.beside = (number) => {
     const e = present.get(number);
     const box = e && (overlayOf(e) ?? lineage(e, 3).at(-1));
+    if (isLong) return { links: FEW_LINKS, text: 0 };
     const links = elements(body()).filter((a) => address(a) && !box?.contains(a)).length;
     return { links, text: links < FEW_LINKS ? body().innerText.length - (box?.innerText?.length ?? 0) : 0 };
   };

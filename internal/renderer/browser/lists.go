@@ -29,8 +29,8 @@ const (
 	listFactor = 120
 
 	maxShown = 500_000 // things that are remembered as shown
-	// reportTime is the longest that a list goes on before it tells of its links.
-	reportTime = time.Minute
+	// A list tells of its links at the latest after so many batches, or so much of its time.
+	reportBatches, reportTime = 100, time.Minute
 )
 
 //go:embed lists.js
@@ -47,6 +47,7 @@ type list struct {
 
 	reported   int64 // batches
 	reportedAt int64 // of the page's time
+	links      int   // that have been reported
 }
 
 // bound returns a bound of the render, with what its batches have added.
@@ -112,12 +113,12 @@ func (r *requests) beginBatch() {
 	}
 }
 
-// reportList gives the crawl a list's links whenever the list has grown by a quarter, which takes linear time in all.
-// So the crawl fetches the first stories while the list goes on, and keeps them if the page is stopped.
+// reportList gives the crawl a list's new links from time to time. So
+// the crawl fetches the first stories while the list goes on, and keeps them if the page is stopped.
 func (t *tab) reportList() {
 	l := &t.requests.list
 	batches := l.batches.Load()
-	isDue := batches > l.reported+l.reported/4 || t.replied > maxHeardBytes/2 || time.Duration(t.spent.Load()-l.reportedAt) > reportTime
+	isDue := batches > l.reported+min(l.reported/4, reportBatches) || t.replied > maxHeardBytes/2 || time.Duration(t.spent.Load()-l.reportedAt) > reportTime
 	if t.page.Wait == nil || batches == l.reported || !isDue {
 		return
 	}

@@ -106,9 +106,11 @@
   };
   const describe = (doc) => {
     const [all, url, root] = [elements(doc), real(doc, "URL"), real(doc, "documentElement")];
+    const view = real(doc, "defaultView")?.__fairshare;
+    const parts = root && view?.takeNewParts(); // All of a long list might not fit into one reply.
     const own = {
       url: /^http/.test(url) ? url : real(doc, "baseURI"),
-      html: root ? markup(root) + (real(doc, "defaultView")?.__fairshare?.passed() ?? "") : "",
+      html: parts ? [...all.filter((e) => /^(base|meta)$/.test(e.localName)), ...parts].map(markup).join("") : root ? markup(root) + (view?.passed() ?? "") : "",
       charset: real(doc, "characterSet"),
       routes: [...new Set([url, ...all.filter((e) => e.localName === "a").map((a) => a.href)])].filter((url) => /^[^#]*#[!/]/.test(url)),
     };

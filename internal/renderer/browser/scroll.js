@@ -130,17 +130,27 @@
   };
 
   let last = [];
-  const openWalks = (all, withWindow) =>
-    all.filter((e) => withWindow || e !== root()).flatMap((e) => [X, Y].filter((axis) => scrolls(e, axis)).map((axis) => walkOf(e, axis))).filter(hasMore);
+  let boxes = [];
+  const scan = tools.newScan(() => document);
+
+  // look returns the walks that have more, and the elements that may be new. Only a look at all elements ends the window's walk.
+  const look = (withWindow, needsAll) => {
+    const { all, isPart } = scan(boxes, needsAll);
+    boxes = all.filter((e) => e === root() || scrolls(e, X) || scrolls(e, Y));
+    const open = boxes.filter((e) => withWindow || e !== root()).flatMap((e) => [X, Y].filter((axis) => scrolls(e, axis)).map((axis) => walkOf(e, axis))).filter(hasMore);
+    if (isPart) isLinked = noteLinks(all) || isLinked;
+    return isPart && withWindow && !open.length && !last.length ? look(true, true) : { all, open };
+  };
+  let isLinked = false; // A look has found a new link since the last screen.
 
   Object.assign(tools, {
-    mayScroll: () => openWalks(elements(document), true).length > 0,
+    mayScroll: () => look(true).open.length > 0,
 
     // scroll is told whether the last screen has made the page ask for something new.
     scroll(withWindow, asked, maxIdle) {
-      const all = elements(document);
-      let open = openWalks(all, withWindow);
-      if ((open.length || last.length) && (noteLinks(all) || asked)) for (const w of last) [w.idle, w.fruitful] = [0, true];
+      let { all, open } = look(withWindow);
+      if ((open.length || last.length) && (noteLinks(all) || isLinked || asked)) for (const w of last) [w.idle, w.fruitful] = [0, true];
+      isLinked = false;
       for (last = []; open.length && !last.length; open = open.filter(hasMore)) {
         const [first, ...others] = choose(open);
         if (bringIntoView(first)) return { moved: true, cutShort }; // Its present screen has yet to be seen.
@@ -151,7 +161,7 @@
 
     // scrollToward moves the nearest box in which the end of one of these elements lies further down.
     scrollToward: (parts) =>
-      parts.some((e) => e.isConnected && above(e).some((box) => scrolls(box, Y) && !walkOf(box, Y).abandoned && edges(e).bottom > edges(box).bottom + 1 && (noteLinks(elements(document)), moveBy(box, Y, 1)))),
+      parts.some((e) => e.isConnected && above(e).some((box) => scrolls(box, Y) && !walkOf(box, Y).abandoned && edges(e).bottom > edges(box).bottom + 1 && (noteLinks(look(false).all), moveBy(box, Y, 1)))),
 
     scrollAnew() {
       walks = new WeakMap();

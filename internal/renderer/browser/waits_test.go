@@ -11,7 +11,7 @@ import (
 )
 
 // renderOnce lets the home page wait for all that it misses.
-func (s *site) renderOnce(t *testing.T, b *Browser, page Page) Result {
+func (s *site) renderOnce(t testing.TB, b *Browser, page Page) Result {
 	t.Helper()
 	page.Crawl, page.URL, page.Captured, page.Wait = t.Name(), home, captured, s.wait
 	page.Takes, page.AtSeeds = takesAll, func(string) bool { return true }
@@ -51,25 +51,45 @@ func TestAPageWaitsForWhatItNeedsToGoOn(t *testing.T) {
 	}
 }
 
-func TestALongListIsFollowedToItsEndInOneLoad(t *testing.T) {
-	const batches = 3 * maxVariants / 2
-	more := fmt.Sprintf(`let at = 0, busy; const more = async () => { if (busy || at == %d) return; busy = true; await get('/api?page=' + at);
+// pagers end a script that defines more.
+var pagers = map[string]string{
+	"scrolling": `add('<p id=end>x'); new IntersectionObserver(e => e.at(-1).isIntersecting && more()).observe(end)`,
+	"a button":  `add('<button onclick=more()>Load more</button>')`,
+}
+
+// followList wants all links of a list, from one load. Each batch has 30.
+func followList(t testing.TB, pager string, batches int) Result {
+	s := scripted(fmt.Sprintf(`let at = 0, busy; const more = async () => { if (busy || at == %d) return; busy = true; await get('/api?page=' + at);
 		list.insertAdjacentHTML('beforeend', Array.from({length: 30}, (_, i) => '<a style="display:block;height:30px" href=/item/' + at + '/' + i + '>x</a>').join('')); at++, busy = false };
-		add('<div id=list></div>');`, batches)
-	for name, script := range map[string]string{
-		"scrolling": `add('<p id=end>x'); new IntersectionObserver(e => e.at(-1).isIntersecting && more()).observe(end)`,
-		"a button":  `add('<button onclick=more()>Load more</button>')`,
-	} {
+		add('<div id=list></div>');`, batches) + pager)
+	s.save(home + "api?page=0") // A decoy has shown that the button loads content.
+	got := s.renderOnce(t, start(t, Config{}), Page{Clicks: crawl.ClicksSafe})
+	items := slices.DeleteFunc(got.Links, func(l Link) bool { return !strings.Contains(l.URL, "/item/") })
+	if len(items) != 30*batches || got.Cut != "" || got.Unclicked || len(got.Missed) > 0 {
+		t.Errorf("it found %d items, missed %v, left controls: %t, and says %q", len(items), got.Missed, got.Unclicked, got.Cut)
+	}
+	return got
+}
+
+func TestALongListIsFollowedToItsEndInOneLoad(t *testing.T) {
+	for name, pager := range pagers {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := scripted(more + script)
-			s.save(home + "api?page=0") // A decoy has shown that the button loads content.
-			got := s.renderOnce(t, start(t, Config{}), Page{Clicks: crawl.ClicksSafe})
-			items := slices.DeleteFunc(got.Links, func(l Link) bool { return !strings.Contains(l.URL, "/item/") })
-			if len(items) != 30*batches || got.Cut != "" || got.Unclicked || len(got.Missed) > 0 {
-				t.Errorf("it found %d items, missed %v, left controls: %t, and says %q", len(items), got.Missed, got.Unclicked, got.Cut)
-			}
+			followList(t, pager, 3*maxVariants/2)
 		})
+	}
+}
+
+// BenchmarkLists shows how the cost of a batch grows with the length of its list.
+//
+//	FAIRSHARE_TEST_LONG=1 go test ./internal/renderer/browser -run xxx -bench Lists -benchtime 1x
+func BenchmarkLists(b *testing.B) {
+	for name, pager := range pagers {
+		for _, batches := range []int{200, 1000, 3000} {
+			b.Run(fmt.Sprint(name, "/", batches), func(b *testing.B) {
+				b.ReportMetric(float64(followList(b, pager, batches).CPU.Milliseconds())/float64(batches), "CPU-ms/batch")
+			})
+		}
 	}
 }
 

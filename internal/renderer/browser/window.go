@@ -84,7 +84,7 @@ func (t *tab) prepare() {
 		t.advance(behind.Truncate(time.Second) + time.Second)
 	}
 	do(t, t.session, emulation.SetUserAgentOverride, emulation.SetUserAgentOverrideParams{UserAgent: t.page.UserAgent})
-	additions := scrollScript + "," + listsScript + ","
+	additions := listsScript + "," + scrollScript + ","
 	if t.page.isClicked() {
 		additions += controlsScript + "," + formsScript + ","
 	}
