@@ -6,11 +6,14 @@ import (
 	"compress/gzip"
 	"fmt"
 	"io/fs"
+	"net/http/httptest"
 	"net/url"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -68,25 +71,45 @@ func TestTheCostsOfSearch(t *testing.T) {
 			t.Logf("%-44s store %-8v CPU %-9v real %v", what, waited, cpu, real)
 		}
 		n.call("PATCH /v1/collections/news", `{"search": "off"}`, nil)
-		var c api.Crawl
-		pages := 0
+		files, crawls := make([]string, copies), make([]api.Crawl, copies)
+		var pages atomic.Int64
+		var reads sync.WaitGroup
 		for i := range copies {
-			file, some := warcOfFolder(folder, fmt.Sprint("copy", i, ".test"))
-			n.call("POST /v1/imports?collection=news", file, &c)
-			n.awaitImport(&c, crawl.Finished)
-			pages += some
+			n.restart(fmt.Sprint("w", i))
+			reads.Go(func() {
+				file, some := warcOfFolder(folder, fmt.Sprint("copy", i, ".test"))
+				files[i] = file
+				pages.Add(int64(some))
+			})
+		}
+		reads.Wait()
+		for i := range copies {
+			n.call("POST /v1/imports?collection=news", files[i], &crawls[i])
+		}
+		for i := range copies {
+			n.awaitImport(&crawls[i], crawl.Finished)
 		}
 		time.Sleep(10 * time.Minute)
-		wacz := func() {
-			n.await("the WACZ is ready", func() bool { return n.ask(&n.api, "GET /v1/crawls/"+c.ID+"/wacz?text=true", "").Code == 200 })
+		c := crawls[0]
+		download := func(output string, into *bytes.Buffer) {
+			request := httptest.NewRequest("GET", "/v1/crawls/"+c.ID+output, nil)
+			request.Header.Set("Authorization", "Bearer "+n.token)
+			n.await(output+" is ready", func() bool {
+				answer := &httptest.ResponseRecorder{Body: into}
+				n.api.ServeHTTP(answer, request)
+				return answer.Code == 200
+			})
 		}
+		wacz := func() { download("/wacz?text=true", nil) }
 		n.call("PATCH /v1/collections/news", `{"search": "auto"}`, nil)
-		report(fmt.Sprint("indexing ", pages, " pages, with merging"), func() {
+		report(fmt.Sprint("indexing ", pages.Load(), " pages, with merging"), func() {
 			n.findIndexed(searchNews + "nosuchword")
 			time.Sleep(time.Minute)
 		})
 		time.Sleep(3 * time.Minute)
-		t.Logf("the index has %d bytes for a page", n.storedBytes(indexing.Prefix)/int64(pages))
+		var text bytes.Buffer
+		download("/text", &text)
+		t.Logf("for a page, the index has %d bytes, and /text %d", n.storedBytes(indexing.Prefix)/pages.Load(), int64(text.Len()*copies)/pages.Load())
 		n.restart("c0")
 		report(fmt.Sprintf("a WACZ of %d MB with text, from the index", c.Progress.Bytes/1e6), wacz)
 
