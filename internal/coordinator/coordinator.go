@@ -195,7 +195,8 @@ func (c *Coordinator) followCapacity(ctx context.Context) error {
 	}
 	return wait.Every(ctx, standingsInterval, func() error {
 		if free, known := store.FreeBytes(c.parts.Store); known {
-			c.ledger.SetStoreCapacity(max(ledger.View(c.ledger, (*rules.Storage).SealedBytes)+free, 1))
+			held := ledger.View(c.ledger, func(s *rules.State) int64 { return s.Storage.SealedBytes() + s.Segments.AllBytes() }) // Search indexes give way.
+			c.ledger.SetStoreCapacity(max(held+free, 1))
 		}
 		return nil
 	})

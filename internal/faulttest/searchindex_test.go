@@ -353,3 +353,57 @@ func TestACrawlThatTakesManyJobsIsSearchedWhole(t *testing.T) {
 		}
 	})
 }
+
+func TestSearchIndexesGiveWayInAStoreThatIsNearlyFull(t *testing.T) {
+	t.Parallel()
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		archived := n.save("news", n.write(n.open(outlet{}), map[string]string{"/a": "lead" + filler("a", 9000)}), "").Progress.Bytes
+		n.findIndexed(searchNews + "lead")
+		n.capacity = archived * 115 / 100
+		n.restart("c0")
+		n.await("the index has gone", func() bool { return n.storedBytes(indexing.Prefix) == 0 })
+		if found := n.find(searchNews + "lead"); found.UnindexedCrawls != 1 || !strings.Contains(found.IndexingStopped, "store is nearly full") {
+			t.Errorf("%+v", found)
+		}
+		n.capacity *= 10
+		n.restart("c0")
+		if found := n.findIndexed(searchNews + "lead"); found.Total != 1 {
+			t.Errorf("with room: %+v", found)
+		}
+	})
+}
+
+func TestOneTenantsYearsOfCrawlsDelayNeitherItsNewCrawlNorAnothers(t *testing.T) {
+	t.Parallel()
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		const old = 100
+		n.call("PATCH /v1/collections/news", `{"search": "off"}`, nil)
+		o := n.open(outlet{})
+		for run := range old {
+			n.save("news", n.write(o, map[string]string{"/a": fmt.Sprint("lead run", run)}), "")
+		}
+		var museum api.Credentials
+		library := n.token
+		n.token = "operator"
+		n.call("POST /v1/tenants", `{"name": "museum"}`, &museum)
+		n.token = museum.Token
+		n.call("POST /v1/collections", `{"name": "news"}`, nil)
+		n.token = library
+		n.slow.Store(true)
+		n.call("PATCH /v1/collections/news", `{"search": "auto"}`, nil)
+		for _, token := range []string{museum.Token, library} {
+			n.token = token
+			c := n.save("news", n.write(n.open(outlet{}), map[string]string{"/b": "copper"}), "")
+			n.await("the new crawl is found", func() bool { return n.find(searchNews+"copper").Total == 1 })
+			if waited := time.Since(*c.FinishedAt); waited > 10*second { // Each job reads for some seconds.
+				t.Errorf("%s has waited for %v", c.Tenant, waited)
+			}
+		}
+		if left := n.find(searchNews + "lead").UnindexedCrawls; left < old/2 {
+			t.Errorf("only %d old crawls were still waiting", left)
+		}
+		if found := n.findIndexed(searchNews + "lead&limit=100"); found.Total != old {
+			t.Errorf("it finds %d old texts", found.Total)
+		}
+	})
+}

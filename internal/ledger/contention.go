@@ -4,7 +4,6 @@ package ledger
 // stands only if all that it read is unchanged, and a tenant can change its crawls without pause.
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,7 +21,7 @@ var errContended = fmt.Errorf("%w: what the decision rests on keeps changing", E
 
 func (l *Ledger) env() rules.Env {
 	return rules.Env{
-		Now: time.Now(), Random: l.random, Loads: *l.loads.Load(), StoreCapacity: cmp.Or(l.givenCapacity, l.capacity.Load()), CapacityIsGiven: l.givenCapacity > 0,
+		Now: time.Now(), Random: l.random, Loads: *l.loads.Load(), StoreCapacity: l.StoreCapacity(), CapacityIsGiven: l.givenCapacity > 0,
 	}
 }
 

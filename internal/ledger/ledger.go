@@ -14,6 +14,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -230,6 +231,9 @@ func (l *Ledger) SetLoads(loads map[string]float64) { l.loads.Store(&loads) }
 
 // SetStoreCapacity gives an estimate of the room that the store has for all archives, in bytes.
 func (l *Ledger) SetStoreCapacity(bytes int64) { l.capacity.Store(bytes) }
+
+// StoreCapacity returns the operator's figure, or else that estimate, or else zero.
+func (l *Ledger) StoreCapacity() int64 { return cmp.Or(l.givenCapacity, l.capacity.Load()) }
 
 // Stats are figures for monitoring.
 type Stats struct {

@@ -59,6 +59,10 @@ func leaveImports(in *installation, u user) (check func()) {
 		eventually(u.T, "the revisit has its original's text", func() bool {
 			return bytes.Contains(u.poll("/v1/crawls/"+upload.id+"/text").body, []byte("The council met."))
 		})
+		eventually(u.T, "the page is found by its words, with the dates of both its captures", func() bool {
+			found := u.poll("/v1/collections/old/search?q=council")
+			return found.text("total") == "1" && found.text("hits.0.first")[:4] == "2001" && found.text("hits.0.last")[:4] == "2002"
+		})
 		same(u.T, "captures in the collection", bytes.Count(u.poll("/v1/collections/old/cdx?url=old.test/*").body, []byte("\n")), 3)
 	}
 }

@@ -127,7 +127,10 @@ func (d *Dispatcher) read(ctx context.Context, c *wire.CollectionRecord) (s inde
 	}
 	// Segments come first. Otherwise one could have a crawl that has joined since, and seem to be of no use.
 	segments := ledger.Ask(d.cfg.Ledger, (*rules.Segments).Of, c.Id)
-	s.record, s.isFull = now.Collection, ledger.Ask(d.cfg.Ledger, (*rules.Segments).IsFull, c.Tenant)
+	s.record = now.Collection
+	s.isFull = ledger.View(d.cfg.Ledger, func(state *rules.State) bool {
+		return state.Segments.IsFull(c.Tenant) || state.Segments.FillStore(d.cfg.Ledger.StoreCapacity())
+	})
 	s.members, err = collection.NewReader(d.index, func(ctx context.Context, damaged string) (_ *wire.CollectionManifest, err error) {
 		s.manifest, err = d.cfg.Ledger.LocateCollection(ctx, ledger.Latest.Synced(), c, damaged)
 		return s.manifest, err

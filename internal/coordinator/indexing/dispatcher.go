@@ -96,7 +96,7 @@ func (d *Dispatcher) Wait() {
 
 // Collect drops the segments that are not wanted, and deletes some that have been dropped.
 func (d *Dispatcher) Collect(ctx context.Context) (failure error) {
-	for collection, segments := range ledger.View(d.cfg.Ledger, (*rules.Segments).Unwanted) {
+	for collection, segments := range ledger.Ask(d.cfg.Ledger, (*rules.Segments).Unwanted, d.cfg.Ledger.StoreCapacity()) {
 		failure = errors.Join(failure, d.replace(ctx, collection, segments, nil))
 	}
 	return errors.Join(failure, d.garbage.collect(ctx))

@@ -3,6 +3,7 @@ package rules
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -12,7 +13,7 @@ import (
 // Segments names the tables in the store of which each collection's search index consists. They say nothing that the
 // archives do not, and a search asks Collections which crawls count. So any segment may be dropped at any time.
 //
-// Segments count against a tenant's max_bytes, but give way to its crawls: no crawl is ever paused or refused for their bytes.
+// Segments count against a tenant's max_bytes and the store's capacity, but give way to crawls: no crawl is ever paused or refused for their bytes.
 // Its invariant is that bytes is the sum over byCollection.
 type Segments struct {
 	byCollection map[string]map[string]*wire.Segment // by id, and then by name
@@ -59,6 +60,9 @@ const (
 
 // indexingPercent of a tenant's max_bytes is where indexing stops.
 const indexingPercent = 90
+
+// indexingInStore is the part of the store's capacity at which indexing stops. Beyond nearlyFull, segments are dropped.
+const indexingInStore = 0.85
 
 func (s *Segments) set(key string, segment *wire.Segment) {
 	collection, name, _ := strings.Cut(key, "/")
@@ -122,6 +126,25 @@ func (s *Segments) Bytes(tenant string) int64 { return s.bytes[tenant] }
 // Has reports whether the collection with an id has a segment.
 func (s *Segments) Has(collection, name string) bool { return s.byCollection[collection][name] != nil }
 
+// AllBytes returns what the segments of all tenants take in the store.
+func (s *Segments) AllBytes() (all int64) {
+	for _, bytes := range s.bytes {
+		all += bytes
+	}
+	return all
+}
+
+// storeRoom returns how many bytes are left below some part of the store's capacity. A capacity of zero is not known.
+func (s *Segments) storeRoom(capacity int64, part float64) int64 {
+	if capacity == 0 {
+		return math.MaxInt64 / 2
+	}
+	return int64(part*float64(capacity)) - s.storage.allStored - s.AllBytes()
+}
+
+// FillStore reports whether a store is so near its capacity that no further crawl is indexed.
+func (s *Segments) FillStore(capacity int64) bool { return s.storeRoom(capacity, indexingInStore) <= 0 }
+
 // room returns how many bytes a tenant has left below some percent of its max_bytes.
 func (s *Segments) room(tenant string, percent int64) (bytes int64, isLimited bool) {
 	limits := s.accounts.tenants[tenant].GetLimits()
@@ -170,20 +193,21 @@ func (s *Segments) fits(segment *wire.Segment) bool {
 }
 
 // Unwanted returns some segments that are to be dropped, by collection: those of collections that are deleted
-// or not searched, and those whose room their tenant's crawls have taken. Of the latter the smallest go first.
-func (s *Segments) Unwanted() map[string][]*wire.Segment {
+// or not searched, and those whose room crawls have taken. Of a collection's the smallest go first.
+func (s *Segments) Unwanted(capacity int64) map[string][]*wire.Segment {
 	unwanted, room, n := map[string][]*wire.Segment{}, map[string]int64{}, 0
+	inStore := s.storeRoom(capacity, nearlyFull)
 	for tenant := range s.bytes {
 		room[tenant], _ = s.room(tenant, 100)
 	}
 	for collection, segments := range s.byCollection {
-		if s.isWanted(collection) && room[s.collections.byID[collection].Tenant] >= 0 {
+		if s.isWanted(collection) && room[s.collections.byID[collection].Tenant] >= 0 && inStore >= 0 {
 			continue
 		}
 		for _, segment := range slices.SortedFunc(maps.Values(segments), func(a, b *wire.Segment) int { return cmp.Compare(a.Bytes, b.Bytes) }) {
-			if n < HeadsPerTxn && (!s.isWanted(collection) || room[segment.Tenant] < 0) {
+			if n < HeadsPerTxn && (!s.isWanted(collection) || room[segment.Tenant] < 0 || inStore < 0) {
 				unwanted[collection], n = append(unwanted[collection], segment), n+1
-				room[segment.Tenant] += segment.Bytes
+				room[segment.Tenant], inStore = room[segment.Tenant]+segment.Bytes, inStore+segment.Bytes
 			}
 		}
 	}

@@ -140,6 +140,8 @@ func (s *Service) whyStopped(unindexed []search.UnindexedCrawl) string {
 			return fmt.Sprintf("search is off for the collection %s; set its search to auto", c.In.Name)
 		case ledger.Ask(s.cfg.Ledger, (*rules.Segments).IsFull, c.In.Tenant):
 			return "the tenant is near its max_bytes, and the search index gives way to its crawls; delete some crawls, or have max_bytes raised"
+		case ledger.Ask(s.cfg.Ledger, (*rules.Segments).FillStore, s.cfg.Ledger.StoreCapacity()):
+			return "the cluster's store is nearly full, and search indexes give way to crawls; ask the operator for more room"
 		case c.Urls > segment.MostURLs && c.In.Search != api.SearchAlways:
 			return fmt.Sprintf("crawl %s has over ten million URLs; to index it, set the search of the collection %s to always", c.Crawl, c.In.Name)
 		}
