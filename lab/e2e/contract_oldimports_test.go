@@ -9,7 +9,7 @@ import (
 )
 
 // leaveImports imports a list with a sound, a broken and an ARC file, and an upload with a revisit, and lets both leave the ledger.
-func leaveImports(in *installation, u user) (check func()) {
+func leaveImports(in *installation, u user, format int) (check func()) {
 	record := func(kind, name, body string) string {
 		block := "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\n\r\n" + body
 		year := map[string]int{"response": 2001, "revisit": 2002}[kind]
@@ -54,7 +54,11 @@ func leaveImports(in *installation, u user) (check func()) {
 			}
 			return slices.Equal(backup, files[1:])
 		})
-		bring("", request).get("").has(u.T, "progress.saved", 0, "files.known", len(files)-1, "warnings.#", 0) // Only now can the ARC be read.
+		known := len(files)
+		if format < 12 { // Only now can the ARC be read.
+			known--
+		}
+		bring("", request).get("").has(u.T, "progress.saved", 0, "files.known", known, "warnings.#", 0)
 		bring("", request).get("").has(u.T, "progress.saved", 0, "files.known", len(files))
 		eventually(u.T, "the revisit has its original's text", func() bool {
 			return bytes.Contains(u.poll("/v1/crawls/"+upload.id+"/text").body, []byte("The council met."))

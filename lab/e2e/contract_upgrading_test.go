@@ -52,7 +52,7 @@ func allThatIsStoredOpens(in *installation, old string) {
 		checks = append(checks, leaveRevisits(owner), leaveSeedList(owner), leaveSchedule(owner, format))
 	}
 	if formatOf(in.T, old) >= 8 {
-		checks = append(checks, leaveImports(in, owner))
+		checks = append(checks, leaveImports(in, owner, formatOf(in.T, old)))
 	}
 	checks = slices.Insert(checks, 0, leaveLargeFrontier(owner))
 	in.signal(everything, syscall.SIGKILL)
