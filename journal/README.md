@@ -222,6 +222,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 209 | [Lists of thousands of batches](209-long-lists.md) |
 | 220 | [A search index whose segments know no members](220-segments-that-know-no-members.md) |
 | 221 | [A page that kills the job that indexes it](221-a-page-that-kills-the-indexer.md) |
+| 222 | [What indexing and searching cost](222-what-searching-costs.md) |
 | [205](205-a-backlog-takes-pages-back.md) | A backlog takes back the pages of a crawl that leaves |
 
 ## Bugs
