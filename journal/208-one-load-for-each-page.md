@@ -22,7 +22,7 @@ The holder judges when to send that job by the rules with which it used to judge
 **An evicted page ends.** The holder loads it again only once its files have come, so the page comes further. Twelve loads in a row that come no further, or 500 in all, are followed by one that waits for nothing and warns.
 
 ## What still costs a second load
-- A decoy or a tripwire uses up the page's request, so the true answer needs a new load. A pager needs that once: after one of its answers has shown something, its further batches are fetched without a decoy.
+- A decoy or a tripwire uses up the page's request, so the true answer needs a new load. A pager needs that once: after one of its answers has shown something, its further batches are fetched without a decoy. Likewise a POST needs no tripwire once the archive has one that differs only in its numbers.
 - A file that has failed once may get its last try only at the crawl's end. The page goes on without it, so that the crawl gets the page's links.
 
 For these loads the page still remembers URLs that have the time in them (`browser/loads.go`). Deleted are the bounds on rounds, the free rounds of lists, the clicks that were put off to a chain's last round, and the holder's turns among pages that remembered many URLs. A page now remembers at most 13 KiB.

@@ -46,7 +46,7 @@ func (j *task) noteProgress(result browser.Result) {
 // wait is browser.Page.Wait.
 func (j *task) wait(ctx context.Context, w browser.Wait) error {
 	// Some may have been committed since the page asked.
-	hasMisses := len(w.Missed) > 0
+	hasMisses := slices.ContainsFunc(w.Missed, func(miss browser.Miss) bool { return miss.Again })
 	w.Missed = slices.DeleteFunc(w.Missed, func(miss browser.Miss) bool {
 		_, found := j.archive.find(ctx, miss.Name())
 		return !errors.Is(found, browser.ErrMissing)

@@ -13,7 +13,8 @@ import (
 )
 
 // upgradeUp has the release of a format run a cluster on one machine until leave returns, and then this program. It returns the same tenant there.
-func upgradeUp(t *testing.T, format int, web *internet, leave func(user)) user {
+func upgradeUp(t *testing.T, format int, web *internet, leave func(user), flags ...string) user {
+	flags = append(flags, "--workers", "1")
 	var old string
 	for _, release := range earlierReleases() {
 		if formatOf(t, release) == format {
@@ -22,10 +23,10 @@ func upgradeUp(t *testing.T, format int, web *internet, leave func(user)) user {
 	}
 	need(t, old != "", "an earlier release, at FAIRSHARE_TEST_OLD")
 	binary, dir := program(t), t.TempDir()
-	before := deploy(t, old, dir, web, "--workers", "1").operator(t).tenant("library", "")
+	before := deploy(t, old, dir, web, flags...).operator(t).tenant("library", "")
 	leave(before)
 	before.stop(syscall.SIGTERM)
-	after := deploy(t, binary, dir, web, "--workers", "1").operator(t)
+	after := deploy(t, binary, dir, web, flags...).operator(t)
 	after.token = before.token
 	return after
 }

@@ -45,9 +45,9 @@ type list struct {
 	cpuBack, timeBack atomic.Int64
 	cpuAt, timeAt     int64 // what the page had used at its latest batch
 
-	reported   int64 // batches
-	reportedAt int64 // of the page's time
-	links      int   // that have been reported
+	reported         int64 // batches
+	reportedAt       int64 // of the page's time
+	links, resources int   // that have been reported
 }
 
 // bound returns a bound of the render, with what its batches have added.

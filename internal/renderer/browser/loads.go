@@ -104,9 +104,15 @@ func (r *requests) soFar(misses []Miss) Result {
 	return Result{Missed: misses, Earlier: slices.Clone(r.found.Earlier), Answered: r.answered, Uncaptured: slices.Clone(r.found.Uncaptured)}
 }
 
-// linksSoFar is the Result of a list that goes on, with the links that are new since the last. It needs r.mu.
+// linksSoFar is the Result of a list that goes on, with the links and pictures that are new since the last. It needs r.mu.
 func (r *requests) linksSoFar() Result {
 	result := r.soFar(nil)
+	for _, res := range r.order[r.list.resources:] {
+		if res.missed && !res.doubtful && res.isImage {
+			result.Missed = append(result.Missed, Miss{URL: res.URL, Used: res.Used})
+		}
+	}
+	r.list.resources = len(r.order)
 	result.Links, result.CalledFiles, result.Framed, result.Sketch = slices.Clone(r.found.Links[r.list.links:]), r.found.CalledFiles, r.found.Framed, r.found.Sketch
 	r.list.links = len(r.found.Links)
 	return result

@@ -148,6 +148,7 @@ type requests struct {
 	linked     map[Link]bool
 	routes     map[string]bool
 	tripped    map[string]bool           // by the marks of the tripwires that were laid
+	proven     map[string]bool           // the marks that need no tripwire
 	documents  map[cdp.FrameID]*resource // the latest of each frame
 	posted     *posted
 	refusals   int // the requests and forms that no crawl of this kind sends
@@ -163,7 +164,7 @@ type requests struct {
 
 func newRequests(page Page, archive Archive, stop context.CancelCauseFunc) *requests {
 	return &requests{
-		found: Result{Earlier: slices.Clone(page.Earlier)}, notedBytes: len(strings.Join(page.Earlier, "")), called: map[string]bool{},
+		found: Result{Earlier: slices.Clone(page.Earlier)}, notedBytes: len(strings.Join(page.Earlier, "")), called: map[string]bool{}, proven: map[string]bool{},
 		page: page, earlier: page.earlier(), archive: archive, stop: stop, readers: make(chan struct{}, 16), sitesCookies: page.sessionsCookies(),
 		documents: map[cdp.FrameID]*resource{}, resources: map[identity]*resource{}, asked: map[string]bool{}, variants: map[string]int{}, linked: map[Link]bool{}, routes: map[string]bool{}, tripped: map[string]bool{},
 	}
@@ -349,7 +350,9 @@ func (r *requests) load(ctx context.Context, res *resource) (answer response) {
 				}
 				res.gotPage = res.apart != "" && i > 0 && answer.status/100 == 2 && strings.Contains(answer.header.Get("Content-Type"), "html")
 				res.gotOthers = i > 0 && needsOwnAnswer(res.apart, res.gotPage)
-				r.answered++
+				if r.answered++; res.wire != "" && res.Details.Get(crawl.Method) != "" { // The crawl has sent it, so its like has tripped a wire before.
+					r.proven[res.wire] = true
+				}
 			})
 			r.noteCookies(answer)
 			break
@@ -362,7 +365,9 @@ func (r *requests) load(ctx context.Context, res *resource) (answer response) {
 	case errors.Is(err, ErrMissing):
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		if res.missed = true; res.wire != "" && !r.tripped[res.wire] {
+		if res.missed = true; r.proven[res.wire] || r.tripped[res.wire] {
+			res.wire = ""
+		} else if res.wire != "" {
 			answer = r.tripwire(res.wire)
 		}
 		answer.toCome = true

@@ -27,7 +27,7 @@ const (
 
 // A Wait is a page that stands still.
 type Wait struct {
-	Result             // what it has found so far. It has links only if it has no Missed
+	Result             // what it has found since it last said so. It waits for those of Missed that have Again
 	Shown       []Link // some of the page's links, if a miss may be the page of one
 	MemoryBytes int64
 }

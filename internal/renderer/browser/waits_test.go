@@ -80,6 +80,27 @@ func TestALongListIsFollowedToItsEndInOneLoad(t *testing.T) {
 	}
 }
 
+func TestAListNeedsOnlyOneLoadMoreForItsDecoyOrTripwire(t *testing.T) {
+	t.Parallel()
+	const batches = 20
+	b := start(t, Config{})
+	for name, script := range map[string]string{
+		"a button in no language": `add('<div id=list></div><button onclick="more(get(\'/l/\' + at))">Qux</button>')`,
+		"a POST that seems to read": `add('<div id=list></div><p id=end>x'); new IntersectionObserver(e => e.at(-1).isIntersecting &&
+			more(fetch('/api', {method: 'POST', headers: {'Content-Type': 'application/json'}, body: JSON.stringify({page: at})}).then(r => r.json()))).observe(end)`,
+	} {
+		s := scripted(fmt.Sprintf(`let at = 1; const more = asked => asked.then(r => at <= %d &&
+			list.insertAdjacentHTML('beforeend', '<a style="display:block;height:900px" href=/item/' + at++ + '>' + r.title + '</a>'));`, batches) + script)
+		page := Page{Clicks: crawl.ClicksSafe, Posts: crawl.PostsReads}
+		for _, miss := range s.renderOnce(t, b, page).Missed {
+			s.save(miss.Name())
+		}
+		if got := s.renderOnce(t, b, page); !slices.Contains(got.Links, Link{fmt.Sprint(home, "item/", batches), crawl.HopLink}) {
+			t.Errorf("%s: it found %v, and missed %v", name, got.Links, got.Missed)
+		}
+	}
+}
+
 // BenchmarkLists shows how the cost of a batch grows with the length of its list.
 //
 //	FAIRSHARE_TEST_LONG=1 go test ./internal/renderer/browser -run xxx -bench Lists -benchtime 1x

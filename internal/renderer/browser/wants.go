@@ -186,10 +186,18 @@ func (r *requests) rule(w want, isContent bool) {
 	}
 }
 
-// A pager is a family of controls that turn a list's pages, with the shape of the call that they make.
+// A pager is a control, or a family of those that seem to turn a list's pages, with the shape of the call that it makes.
 type pager struct {
-	*family
-	shape string
+	family  *family
+	control *control
+	shape   string
+}
+
+func pagerOf(c *control, shape string) pager {
+	if c.turnsPage() {
+		return pager{family: c.family, shape: shape}
+	}
+	return pager{control: c, shape: shape}
 }
 
 // learnPager takes a click that has shown something new. If that came from the archive, the list's further batches need no decoy.
@@ -197,8 +205,8 @@ func (r *requests) learnPager(c *control) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, shape := range r.gotten {
-		if c.turnsPage() && len(r.paged) < maxURLs {
-			r.paged[pager{c.family, shape}] = true
+		if len(r.paged) < maxURLs {
+			r.paged[pagerOf(c, shape)] = true
 		}
 	}
 }
@@ -209,7 +217,7 @@ func (r *requests) vouchFor(w want) {
 	isBatch := false
 	r.locked(func() {
 		if w.missed && w.doubtful && w.Again && !r.askedYes && r.pressed != nil {
-			c, isBatch = r.pressed, r.paged[pager{r.pressed.family, shape(w.URL)}]
+			c, isBatch = r.pressed, r.paged[pagerOf(r.pressed, shape(w.URL))]
 		}
 	})
 	if c == nil || c.followed && w.Name() == c.Link {
