@@ -44,3 +44,4 @@ The renderer first skipped its new look at the archive if its reader was already
 - `TestPagesThatRememberManyURLsTakeTurnsWhileTheirTenantKeepsTooMuch` is gone with those turns. `TestAReplyNamesFewOfThePagesMisses` tests the bound that replaces them.
 - `TestACrawlHasWhatAScriptAddsOrElseWarns` wanted a chain of 12 requests cut short. It now wants one of 40 whole, and one of 200 queries cut short.
 - `TestWhatAScriptWaitsForOrPutsIntoAnotherOriginsFrameIsFound` wanted a second round for a font and a sound, and now wants one wait.
+- `TestDefaultsFollowTheMachine` gives 6 GiB two browsers in place of four, since each now brings room for waiting pages.

@@ -18,6 +18,7 @@ Each screen and each click used to look at every element. Once a page is a long 
 | CPU for a batch | 200 batches | 1,000 |
 |---|---|---|
 | scrolling | 42 ms | 57 ms |
+| a button | 81 ms | 112 ms |
 
 ## What failed
 - Batches were first counted only while the page's clock was advanced. A page that asks for its next batch at once runs while we wait for it to be idle, and was cut off at 100.

@@ -18,8 +18,8 @@ const (
 	slotsPerCore  = 64
 	memoryPerCore = 512 << 20
 
-	// What a browser can take with a hostile page, and what its renderer takes beside.
-	memoryPerBrowser, memoryOfRenderer = 1300 << 20, 512 << 20
+	// What a browser can take with a hostile page and with the pages that wait, and what its renderer takes beside.
+	memoryPerBrowser, memoryOfRenderer = 2300 << 20, 512 << 20
 )
 
 // A machine is what one node may use.

@@ -23,7 +23,7 @@ type browserFlags struct {
 
 func (b *browserFlags) add(flags *pflag.FlagSet, count int) {
 	flags.StringVar(&b.setting, "browser", "", "the Chromium that runs pages' scripts: auto, off or a `path` (default: FAIRSHARE_BROWSER, or else auto)")
-	flags.IntVar(&b.count, "browsers", count, "pages that the renderer runs at once; each takes a core, and up to 1GiB")
+	flags.IntVar(&b.count, "browsers", count, "pages that the renderer runs at once; each takes a core, up to 1GiB, and as much again for pages that wait")
 }
 
 // localBrowsers is the default for a renderer that shares its machine with a whole cluster.
