@@ -35,6 +35,13 @@ One run each, on a crowded machine.
 | 67821301 | 5 | 5.6 | 7.9 s |
 | this design | 1 | 1.9 | 4.8 s |
 
+| 15 pages of a Next.js site with advertising, no delay | loads | CPU-s | wait |
+|---|---|---|---|
+| 67821301 | 44 | 187 | 77 s |
+| this design | 15 | 49 | 23 s |
+
+Both saved the same URLs, apart from the hashes of prefetches and from random advertising.
+
 ## What went wrong
 The renderer first skipped its new look at the archive if its reader was already as long as the job promised. A reader is longer than the crawl's position, by its first record, so a small file was overlooked, and 7 pages took 9 loads. `TestAPageIsLoadedOnceHoweverOftenItWaits` found that.
 
