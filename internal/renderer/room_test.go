@@ -3,6 +3,7 @@ package renderer
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,16 +11,16 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// waitForGood begins a page that waits until it is evicted, or the test ends. It returns nil if the page has no turn yet.
-func waitForGood(t *testing.T, ts *turns, tenant, crawl string, bytes int64) (begun **turn) {
-	begun = new(*turn)
+// waitForGood begins a page that waits until it is evicted, or the test ends. The result is nil until the page has had a turn.
+func waitForGood(t *testing.T, ts *turns, tenant, crawl string, bytes int64) (begun *atomic.Pointer[turn]) {
+	begun = new(atomic.Pointer[turn])
 	go func() {
 		turn, err := ts.begin(t.Context(), &wire.RenderJob{Tenant: tenant, Crawl: crawl})
 		if err != nil {
 			return
 		}
 		defer turn.end()
-		*begun = turn
+		begun.Store(turn)
 		_ = turn.pause(bytes, func() error { <-turn.ctx.Done(); return turn.ctx.Err() })
 	}()
 	synctest.Wait()
@@ -34,10 +35,10 @@ func TestWaitingPagesKeepNoOtherTenantsPageFromStartingOrWaiting(t *testing.T) {
 		ts := newTurns(1)
 		var hoard []*turn
 		for range places {
-			hoard = append(hoard, *waitForGood(t, ts, "a", "hoard", 0))
+			hoard = append(hoard, waitForGood(t, ts, "a", "hoard", 0).Load())
 		}
 		for n := 1; n <= places/2; n++ {
-			other := *waitForGood(t, ts, "b", "other", 0)
+			other := waitForGood(t, ts, "b", "other", 0).Load()
 			evicted := 0
 			for _, page := range hoard {
 				if isEvicted(page) {
@@ -54,8 +55,8 @@ func TestWaitingPagesKeepNoOtherTenantsPageFromStartingOrWaiting(t *testing.T) {
 func TestALargePageIsEvictedBeforeAnotherTenantsSmallOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ts := newTurns(1)
-		first, second := *waitForGood(t, ts, "b", "small", 0), *waitForGood(t, ts, "b", "small", 0)
-		large := *waitForGood(t, ts, "a", "large", roomPerBrowser-leastKept)
+		first, second := waitForGood(t, ts, "b", "small", 0).Load(), waitForGood(t, ts, "b", "small", 0).Load()
+		large := waitForGood(t, ts, "a", "large", roomPerBrowser-leastKept).Load()
 		if !isEvicted(large) || isEvicted(first) || isEvicted(second) {
 			t.Errorf("evicted: the large page %t, the small ones %t and %t", isEvicted(large), isEvicted(first), isEvicted(second))
 		}
@@ -65,13 +66,13 @@ func TestALargePageIsEvictedBeforeAnotherTenantsSmallOnes(t *testing.T) {
 func TestACrawlsNextPageTakesThePlaceOnlyOfOneThatHasWaitedLong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ts := newTurns(1)
-		first := *waitForGood(t, ts, "a", "c", roomPerBrowser)
+		first := waitForGood(t, ts, "a", "c", roomPerBrowser).Load()
 		next := waitForGood(t, ts, "a", "c", 0)
-		if *next != nil || isEvicted(first) {
+		if next.Load() != nil || isEvicted(first) {
 			t.Fatal("the next page has not waited for a place")
 		}
 		time.Sleep(placeKept)
-		if synctest.Wait(); *next == nil || isEvicted(*next) || !isEvicted(first) {
+		if synctest.Wait(); next.Load() == nil || isEvicted(next.Load()) || !isEvicted(first) {
 			t.Error("the next page has not got the place")
 		}
 	})
