@@ -198,6 +198,8 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 171 | [A lease from the store, and reads that wait](171-a-lease-from-the-store.md) |
 | 172 | [A copy of the cluster owns nothing](172-a-copy-owns-nothing.md) |
 | 173 | [Cold is not damaged](173-cold-is-not-damaged.md) |
+| 212 | [No upload waits for one disk](212-no-upload-waits-for-one-disk.md) |
+| 213 | [Three stops that stay](213-three-stops-that-stay.md) |
 | 180 | [Everything that scrolls is scrolled](180-everything-that-scrolls.md) |
 | 181 | [Long lists, and pagers that are forms](181-long-lists-and-pagers.md) |
 | 182 | [Walls of consent](182-walls-of-consent.md) |

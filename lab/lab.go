@@ -224,6 +224,9 @@ func (s *session) crawl(ctx context.Context) (faults []record.Fault, err error) 
 	defer helpers.Wait()
 	defer stop(nil)
 	s.Cluster.StartMeter(s.StorePIDs)
+	if d, epoch := s.Workload.Store.Starved, s.driver.Epoch(); d.Disks > 0 && s.Meter != nil {
+		s.Meter.Starve(d.Disks, d.Holds, epoch.Add(d.At), epoch.Add(d.Until))
+	}
 	helpers.Go(func() { s.watch(ctx) })
 	if s.Workload.Judge.Collected && s.Meter == nil {
 		helpers.Go(func() { s.watchCollection(ctx) })

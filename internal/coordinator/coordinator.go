@@ -14,6 +14,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -164,6 +165,7 @@ func (c *Coordinator) Run(ctx context.Context, data kv.KV, isLeader func() bool)
 	loops.Go(func() error { return c.followStandings(ctx) })
 	loops.Go(func() error { return c.followCapacity(ctx) })
 	loops.Go(func() error { return c.keepRecalling(ctx) })
+	loops.Go(func() error { store.CopyClaim(ctx, cmp.Or(c.parts.LedgerStore, c.parts.Store), isLeader); return nil })
 	loops.Go(func() error { return c.keepLedgerBaton(ctx, isLeader) })
 	return loops.Wait()
 }

@@ -39,7 +39,7 @@ func TestTheIndexAgreesWithTheArchiveThroughAStormOfFaults(t *testing.T) {
 func (u *user) compareIndex(x *archive.Index) error {
 	_, err := try(u.c, func(ctx context.Context, b *server.Server) (none struct{}, _ error) {
 		source := b.Reading.Manifests(u.caller(), u.crawlID())
-		reader, err := archive.Open(ctx, u.c.objects.Store, source)
+		reader, err := archive.Open(ctx, u.c.bucket(), source)
 		if err != nil {
 			return none, err
 		}
@@ -90,7 +90,7 @@ func (u *user) compareRecords(ctx context.Context, x *archive.Index, source arch
 // judgeIndexes comes once all is sealed. No entry may have been lost on its way there.
 func (r *run) judgeIndexes() {
 	for _, u := range r.users {
-		if err := u.compareIndex(archive.NewIndex(r.objects.Store, 1<<20)); err != nil {
+		if err := u.compareIndex(archive.NewIndex(r.bucket(), 1<<20)); err != nil {
 			r.breach("the index of %s cannot be read: %v", u.id, err)
 		}
 	}

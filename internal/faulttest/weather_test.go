@@ -23,9 +23,10 @@ import (
 type condition struct {
 	call     func(from, to, method string, f *rpctest.Fault)
 	store    func(node string, op storetest.Op, f *storetest.Fault)
-	noRoom   func(name string) bool // for an upload
-	garble   func(node string) bool // a read of the store
-	steadily bool                   // it garbles the same bit of each
+	starves  func(storetest.Call) bool // such a call waits for 20 s
+	noRoom   func(name string) bool    // for an upload
+	garble   func(node string) bool    // a read of the store
+	steadily bool                      // it garbles the same bit of each
 	ledger   func(node string, f *ledgertest.Faults)
 	route    func(node string) route // to all sites
 	// impostor returns what answers a node in a gateway's place, or nil.
@@ -181,6 +182,9 @@ func (c *cluster) storeOf(p *process) store.Store {
 		for _, cond := range c.weather.current() {
 			if cond.store != nil {
 				cond.store(p.node, call.Op, &f)
+			}
+			if cond.starves != nil && cond.starves(call) {
+				f.Delay = 20 * second
 			}
 			if cond.noRoom != nil && call.Op == storetest.Put && cond.noRoom(call.Name) {
 				f.Err = store.ErrFull

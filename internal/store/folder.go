@@ -39,6 +39,7 @@ const (
 //
 // Once it is bound, every call looks for the cluster's claim. A folder without that is unavailable.
 type folder struct {
+	*aliases
 	binding
 	root    string
 	sync    func(*os.File) error                              // tests watch it, and make it fail
@@ -59,6 +60,7 @@ type folder struct {
 
 func openFolder(root string) *folder {
 	f := &folder{root: filepath.Clean(root), sync: (*os.File).Sync, room: aside.Room, pinned: map[string]*os.File{}}
+	f.aliases = newAliases(f, false)
 	f.buffers.New = func() any { return new([copyBytes]byte) }
 	return f
 }
@@ -124,7 +126,7 @@ func (f *folder) tempPath() (string, error) {
 
 func (f *folder) path(name string) string { return filepath.Join(f.root, filepath.FromSlash(name)) }
 
-func (f *folder) Put(ctx context.Context, name string, data io.ReaderAt, size int64) error {
+func (f *folder) putExact(ctx context.Context, name string, data io.ReaderAt, size int64) error {
 	if err := CheckName(name); err != nil {
 		return err
 	}
@@ -285,7 +287,7 @@ func (f *folder) sweep(dir string, now time.Time) {
 	})
 }
 
-func (f *folder) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+func (f *folder) getExact(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
 	if err := errors.Join(ctx.Err(), CheckName(name), f.prove()); err != nil {
 		return nil, err
 	}
@@ -316,7 +318,7 @@ func (f *folder) Get(ctx context.Context, name string, offset, length int64) (io
 	return &exactReader{file, length}, nil
 }
 
-func (f *folder) List(ctx context.Context, prefix, after string) iter.Seq2[Object, error] {
+func (f *folder) listExact(ctx context.Context, prefix, after string) iter.Seq2[Object, error] {
 	return func(yield func(Object, error) bool) {
 		// The directories above the prefix's own may have millions of entries.
 		dir := prefix[:strings.LastIndexByte(prefix, '/')+1]
@@ -409,7 +411,7 @@ func (f *folder) readDir(dir string, wanted func(name string) bool, n int) (name
 }
 
 // Delete does not sync. What a power loss brings back is garbage still.
-func (f *folder) Delete(ctx context.Context, name string) error {
+func (f *folder) deleteExact(ctx context.Context, name string) error {
 	if err := errors.Join(ctx.Err(), CheckName(name), f.prove()); err != nil {
 		return err
 	}

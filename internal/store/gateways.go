@@ -62,15 +62,14 @@ func (gw *gateway) name() string { return gw.client.EndpointURL().Host }
 
 // gateways chooses where each try goes, and whether it may be made.
 type gateways struct {
-	mu       sync.Mutex
-	all      []*gateway
-	next     int
-	budget   float64
-	budgetAt time.Time
+	mu     sync.Mutex
+	all    []*gateway
+	next   int
+	budget budget
 }
 
 func newGateways(all []*gateway) *gateways {
-	return &gateways{all: all, next: rand.IntN(len(all)), budget: maxBudget, budgetAt: time.Now()}
+	return &gateways{all: all, next: rand.IntN(len(all)), budget: budget{maxBudget, time.Now()}}
 }
 
 // pick takes gateways in turn, preferring those that this call has not used, and
@@ -112,7 +111,7 @@ func (g *gateways) praise(gw *gateway) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	gw.avoid, gw.avoidUntil, gw.answered = 0, time.Time{}, time.Now()
-	g.budget = min(g.budget+budgetPerCall, maxBudget)
+	g.budget.earn(budgetPerCall)
 }
 
 // stranded reports whether a gateway that a call has not used has answered since its
@@ -132,13 +131,24 @@ func (g *gateways) stranded(used []*gateway, since time.Time) bool {
 func (g *gateways) spend() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	return g.budget.spend()
+}
+
+// A budget counts the further tries that may be made. Its owner locks it.
+type budget struct {
+	tries float64
+	at    time.Time
+}
+
+func (b *budget) earn(tries float64) { b.tries = min(b.tries+tries, maxBudget) }
+
+func (b *budget) spend() bool {
 	now := time.Now()
-	g.budget = min(g.budget+float64(now.Sub(g.budgetAt))/float64(budgetInterval), maxBudget)
-	g.budgetAt = now
-	if g.budget < 1 {
+	b.earn(float64(now.Sub(b.at)) / float64(budgetInterval))
+	if b.at = now; b.tries < 1 {
 		return false
 	}
-	g.budget--
+	b.tries--
 	return true
 }
 
@@ -164,6 +174,13 @@ type outcome[T any] struct {
 	err   error
 }
 
+// discard releases a value that has come too late, if it has such a method.
+func (o outcome[T]) discard() {
+	if late, ok := any(o.value).(interface{ discard() }); ok && o.err == nil {
+		late.discard()
+	}
+}
+
 // call returns the first answer to up to maxTries runs of f, which sends size
 // bytes. A value that comes too late is discarded, if it has such a method.
 func call[T any](ctx context.Context, g *gateways, size int64, f func(try) (T, error)) (T, error) {
@@ -177,6 +194,11 @@ func call[T any](ctx context.Context, g *gateways, size int64, f func(try) (T, e
 	var used []*gateway
 	var running []int
 	var launched time.Time
+	defer func() { // It may have been the gateway that was slow, and not the disk.
+		if context.Cause(ctx) == errOvertaken {
+			g.blame(used[len(used)-1])
+		}
+	}()
 	launch := func() {
 		launched = time.Now()
 		i, gw := len(used), g.pick(used)
@@ -186,9 +208,7 @@ func call[T any](ctx context.Context, g *gateways, size int64, f func(try) (T, e
 			select {
 			case outcomes <- outcome[T]{i, value, err}:
 			case <-ctx.Done():
-				if late, ok := any(value).(interface{ discard() }); ok && err == nil {
-					late.discard()
-				}
+				outcome[T]{i, value, err}.discard()
 			}
 		}()
 	}

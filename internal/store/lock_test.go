@@ -24,7 +24,7 @@ func TestABucketWithObjectLockTakesUploadsAndDeletions(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s, ctx := open(t, u.String()), store.Checksummed(t.Context())
+	s, ctx := open(t, u.String()), t.Context()
 	for _, c := range []struct{ size, partBytes int }{{0, 1 << 30}, {17 << 20, 1 << 30}, {6 << 20, 5 << 20}} {
 		store.SetPartBytes(s, int64(c.partBytes))
 		data := content(c.size)

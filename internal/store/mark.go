@@ -33,8 +33,9 @@ type Marks struct {
 	latest atomic.Pointer[mark]
 
 	// These belong to whoever is making one.
-	swept time.Time
-	took  time.Duration // by the last try; the next gets twice that, so no store is too slow
+	uploads *hedger
+	swept   time.Time
+	took    time.Duration // by the last try; the next gets twice that, so no store is too slow
 }
 
 type mark struct {
@@ -62,11 +63,12 @@ func (m *Marks) make(ctx context.Context) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, max(markTimeout, 2*m.took))
 	defer cancel()
 	defer func(began time.Time) { m.took = time.Since(began) }(time.Now())
-	name, writing := FirstMark(time.Now())+rand.Text(), ctx
+	writing := ctx
 	if m.latest.Load() == nil { // Coordinators that bootstrap wait for it.
 		writing = Hurried(ctx)
 	}
-	if err := Write(writing, m.Store, name, nil); err != nil {
+	name, err := m.write(writing)
+	if err != nil {
 		return "", err
 	}
 	m.latest.Store(&mark{name, time.Now()})
@@ -75,6 +77,18 @@ func (m *Marks) make(ctx context.Context) (string, error) {
 		go m.sweep(context.WithoutCancel(ctx))
 	}
 	return name, nil
+}
+
+// write stores a mark under whichever new name answers first. Any name will do, so a mark needs no aliases.
+func (m *Marks) write(ctx context.Context) (string, error) {
+	if m.uploads == nil {
+		m.uploads = newHedger()
+	}
+	c := contest{settles: func(string, error) bool { return true }}
+	for range namesPerObject {
+		c.names = append(c.names, FirstMark(time.Now())+rand.Text())
+	}
+	return race(ctx, m.uploads, c, func(ctx context.Context, name string) (string, error) { return name, Write(ctx, m.Store, name, nil) })
 }
 
 // sweep deletes old marks. What it fails to delete is empty, and left to the next sweep.
@@ -114,7 +128,7 @@ func (s *s3) findMark(ctx context.Context, name string) error {
 		_, err := s.find(t.ctx, t.client, name)
 		absent := saysAbsent(err)
 		if absent {
-			_, err = s.find(t.ctx, t.client, o.claim) // Without that it is not used anyway.
+			_, err = s.findClaimOrCopy(t.ctx, t.gateway, t.client, o.claim) // Without that it is not used anyway.
 		}
 		if err == nil {
 			lacks.Store(t.client, absent)

@@ -22,6 +22,9 @@ const OwnerPrefix = "cluster/"
 // So their many deletions need no proof afterwards: one that went to another store is only made later.
 const SweptPrefix = "data/"
 
+// SeedsPrefix begins the names of seed lists, and ExtentMark is in those of extents. The leader tries the store under ProbeName.
+const SeedsPrefix, ExtentMark, ProbeName = "seeds/", "/extent-", "probe"
+
 // ErrForeign means that a store is not the one that the cluster has claimed.
 var ErrForeign = errors.New("wrong store")
 
@@ -136,7 +139,12 @@ func ownedBy(owners []string, cluster string) error {
 // Unlike CheckOwner it reads one object and lists nothing: a listing of a well-used bucket
 // is so expensive that hundreds of workers which start together would wedge the store.
 func CheckClaim(ctx context.Context, s Store, cluster string) error {
-	_, err := Read(ctx, s, OwnerPrefix+cluster)
+	var err error
+	if bucket, ok := s.(*s3); ok {
+		err = bucket.readClaim(ctx, OwnerPrefix+cluster)
+	} else {
+		_, err = Read(ctx, s, OwnerPrefix+cluster)
+	}
 	if errors.Is(err, ErrNotFound) || saysAbsent(err) {
 		return errLacks(OwnerPrefix + cluster)
 	}

@@ -220,16 +220,16 @@ func (gw *gateway) doubt(o *owner, why error) {
 // are learnt afresh from that, or those of whatever was in its place for a while would lock it out.
 func (s *s3) findClaim(ctx context.Context, gw *gateway, client *minio.Core, o *owner) error {
 	if gw.proven.Load() {
-		version, err := s.find(ctx, client, o.claim)
+		version, err := s.findClaimOrCopy(ctx, gw, client, o.claim)
 		if err != nil || gw.marks.objects.Load() || gw.claimVersion.Load() == version {
 			return err
 		}
 	}
 	fresh := new(marks)
 	ctx = context.WithValue(ctx, marksKey{}, fresh)
-	version, err := s.find(ctx, client, o.claim)
+	version, err := s.findClaimOrCopy(ctx, gw, client, o.claim)
 	if err == nil {
-		err = s.checkS3(ctx, client)
+		err = s.checkS3(ctx, gw, client)
 	}
 	if err == nil {
 		gw.claimVersion.Store(version)
@@ -253,8 +253,8 @@ func (s *s3) find(ctx context.Context, client *minio.Core, name string) (version
 }
 
 // checkS3 returns nil if a gateway denies an object as S3 does.
-func (s *s3) checkS3(ctx context.Context, client *minio.Core) error {
-	_, err := s.find(ctx, client, noClaim)
+func (s *s3) checkS3(ctx context.Context, gw *gateway, client *minio.Core) error {
+	_, err := s.findAny(ctx, gw, client, readingOf(noClaim), s.find)
 	if saysAbsent(err) {
 		return nil
 	}
@@ -291,7 +291,7 @@ func askAll[T any](ctx context.Context, g *gateways, f func(try) (T, error)) (an
 
 func (s *s3) claims(ctx context.Context) ([]Object, error) {
 	lists, err := askAll(ctx, s.gateways, func(t try) ([]Object, error) {
-		if err := s.checkS3(t.ctx, t.client); err != nil { // any web page would pass for an empty listing
+		if err := s.checkS3(t.ctx, t.gateway, t.client); err != nil { // any web page would pass for an empty listing
 			return nil, err
 		}
 		objects, err := s.page(t, OwnerPrefix, "", listPage)

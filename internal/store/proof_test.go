@@ -124,7 +124,7 @@ func TestOneWrongGatewayOfThreeIsLeftAlone(t *testing.T) {
 				put(t, s, "data/ours", []byte("x"))
 				got, err := store.Read(t.Context(), s, "data/ours")
 				listed := names(t, s, "data/", "")
-				if err != nil || string(got) != "x" || !slices.Equal(listed, []string{"data/ours"}) || len(objects.Objects()) != 2 {
+				if err != nil || string(got) != "x" || !slices.Equal(listed, []string{"data/ours"}) || len(objectsIn(objects)) != 2 {
 					t.Fatalf("%s: read %q, %v, and listed %q", name, got, err, listed)
 				}
 				if err := s.Delete(t.Context(), "data/ours"); err != nil || len(objects.Objects()) != 1 {

@@ -31,15 +31,13 @@ const (
 	maxRequestBytes = 4 << 30
 	// A larger upload is repeated if it stalls, but never sent twice at once.
 	maxHedgedBytes = 16 << 20
-	// Without TLS a larger one is signed chunk by chunk as it is sent, which costs the gateway
-	// more but reads it only once. A file that is being sealed is read from this same store.
-	maxPrehashedBytes = 16 << 20
-	listPage          = 1000
-	openTimeout       = 2 * time.Second
+	listPage       = 1000
+	openTimeout    = 2 * time.Second
 )
 
 // s3 keeps objects in a bucket, which any of several gateways serves.
 type s3 struct {
+	*aliases
 	binding
 	bucket, region string
 	prefix         string // of all its keys: empty, or ending in a slash
@@ -48,8 +46,8 @@ type s3 struct {
 	unswappable    bool // every gateway proves by its certificate to be Amazon, where a bucket's name is unique
 	gateways       *gateways
 	reserve        bucketReserve
+	proofs         *hedger
 	partBytes      int64
-	anyTLS         bool      // over TLS the library signs no chunks, so every upload is hashed first
 	buffers        sync.Pool // of *[copyBytes]byte
 }
 
@@ -102,7 +100,8 @@ func newS3(u *url.URL, transport http.RoundTripper) (*s3, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &s3{bucket: u.Host, keys: keys, partBytes: maxRequestBytes, unswappable: true}
+	s := &s3{bucket: u.Host, keys: keys, partBytes: maxRequestBytes, unswappable: true, proofs: newHedger()}
+	s.aliases, s.reserve.looks = newAliases(s, true), newHedger()
 	if path := strings.Trim(u.Path, "/"); path != "" {
 		if err := CheckName(path); err != nil {
 			return nil, err
@@ -120,7 +119,6 @@ func newS3(u *url.URL, transport http.RoundTripper) (*s3, error) {
 	s.region = cmp.Or(u.Query().Get("region"), s.region)
 	var all []*gateway
 	for _, e := range endpoints {
-		s.anyTLS = s.anyTLS || e.Scheme == "https"
 		s.unswappable = s.unswappable && e.Scheme == "https" && s3utils.IsAmazonEndpoint(*e)
 		gw := new(gateway)
 		guarded, direct := s.guardDials(gw, transport)
@@ -181,7 +179,7 @@ func (s *s3) uploadToNewBucket(t try, name string, source *fence, parts []part) 
 // part is a range of an object, and its SHA-256. The store checks that and keeps it, and a bucket with Object Lock demands it.
 type part struct {
 	offset, size int64
-	sum          []byte // nil if the part is signed as it is sent
+	sum          []byte
 }
 
 const checksumHeader = "X-Amz-Checksum-Sha256"
@@ -195,7 +193,7 @@ func (s *s3) put(ctx context.Context, name string, data io.ReaderAt, size int64)
 	}
 	parts, err := s.digest(ctx, data, size)
 	if err != nil {
-		return fmt.Errorf("put %s: %w", name, err)
+		return fmt.Errorf("put %s: %w", name, sourceError{err})
 	}
 	ctx, abandon := context.WithCancelCause(ctx)
 	defer abandon(nil)
@@ -209,16 +207,13 @@ func (s *s3) put(ctx context.Context, name string, data io.ReaderAt, size int64)
 		return struct{}{}, err
 	}))
 	if cause, ok := context.Cause(ctx).(sourceError); ok && err != nil {
-		return fmt.Errorf("put %s: %w", name, cause.error)
+		return fmt.Errorf("put %s: %w", name, cause)
 	}
 	return s3Error("put", name, err)
 }
 
 // digest divides an object into parts, most often one, and hashes each.
 func (s *s3) digest(ctx context.Context, data io.ReaderAt, size int64) ([]part, error) {
-	if size > maxPrehashedBytes && size <= s.partBytes && !s.anyTLS && ctx.Value(checksumKey{}) == nil {
-		return []part{{size: size}}, nil
-	}
 	buffer := s.buffers.Get().(*[copyBytes]byte)
 	defer s.buffers.Put(buffer)
 	var parts []part
@@ -239,15 +234,10 @@ func (s *s3) digest(ctx context.Context, data io.ReaderAt, size int64) ([]part, 
 func (s *s3) upload(t try, name string, data io.ReaderAt, parts []part) (err error) {
 	body := func(p part) io.Reader { return progressReader{io.NewSectionReader(data, p.offset, p.size), t.progress} }
 	// The option only stops the library from hashing a second time.
-	options := minio.PutObjectOptions{DisableContentSha256: parts[0].sum != nil}
+	options := minio.PutObjectOptions{DisableContentSha256: true}
 	if p := parts[0]; len(parts) == 1 {
-		if p.sum != nil {
-			options.UserMetadata = map[string]string{checksumHeader: p.checksum()} // The library sends it as a header of that name.
-		}
+		options.UserMetadata = map[string]string{checksumHeader: p.checksum()} // The library sends it as a header of that name.
 		_, err := t.client.PutObject(t.ctx, s.bucket, s.prefix+name, body(p), p.size, "", p.digest(), options)
-		if p.sum == nil && errorCode(err) == minio.SignatureDoesNotMatch {
-			return fmt.Errorf("a chunk was damaged on its way, or the keys are wrong: %v", err) // and so not final
-		}
 		return err
 	}
 	id, err := t.client.NewMultipartUpload(t.ctx, s.bucket, s.prefix+name,
@@ -281,6 +271,8 @@ type fence struct {
 // sourceError is a failure of the caller's data, which is no gateway's fault and worth no further try.
 type sourceError struct{ error }
 
+func (e sourceError) Unwrap() error { return e.error }
+
 func (f *fence) ReadAt(p []byte, offset int64) (int, error) {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
@@ -313,7 +305,7 @@ func (r progressReader) Read(p []byte) (int, error) {
 	return r.Reader.Read(p)
 }
 
-func (s *s3) List(ctx context.Context, prefix, after string) iter.Seq2[Object, error] {
+func (s *s3) listExact(ctx context.Context, prefix, after string) iter.Seq2[Object, error] {
 	return func(yield func(Object, error) bool) {
 		for after := after; ; {
 			from := after // a try may outlive its call
@@ -357,7 +349,7 @@ func (s *s3) page(t try, prefix, after string, limit int) ([]Object, error) {
 	return objects, t.ctx.Err() // the library ends a cancelled listing quietly
 }
 
-func (s *s3) Delete(ctx context.Context, name string) error {
+func (s *s3) deleteExact(ctx context.Context, name string) error {
 	if err := CheckName(name); err != nil {
 		return err
 	}

@@ -41,7 +41,7 @@ func TestAStoreCanCheckEveryUploadOverTLS(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			for _, size := range []int64{1, maxPrehashedBytes + 1} {
+			for _, size := range []int64{1, maxHedgedBytes + 1} {
 				if err := s.Put(t.Context(), "a", zeros{}, size); err != nil {
 					t.Error(err)
 				}

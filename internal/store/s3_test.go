@@ -272,7 +272,7 @@ type readerAtFunc func([]byte, int64) (int, error)
 
 func (f readerAtFunc) ReadAt(p []byte, offset int64) (int, error) { return f(p, offset) }
 
-// A large upload is first read as it is sent, and a sealer's may fail for one crawl's damage.
+// A sealer's data may fail for one crawl's damage, even after it has been hashed.
 func TestAnUploadWhoseDataFailsCountsAgainstNoGateway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, requests := scripted(t, func(r *http.Request) (*http.Response, error) {
@@ -282,12 +282,12 @@ func TestAnUploadWhoseDataFailsCountsAgainstNoGateway(t *testing.T) {
 			return accept()
 		})
 		damaged := errors.New("damaged")
-		err := s.Put(t.Context(), "a", readerAtFunc(func(p []byte, offset int64) (int, error) {
-			if offset > 1<<20 {
+		err := s.Put(t.Context(), "data/a", readerAtFunc(func(p []byte, offset int64) (int, error) {
+			if offset > 1<<20 && requests.Load() > 0 {
 				return 0, damaged
 			}
 			return len(p), nil
-		}), maxPrehashedBytes+1)
+		}), maxHedgedBytes+1)
 		blamed := slices.ContainsFunc(s.gateways.all, func(g *gateway) bool { return g.avoid > 0 })
 		if !errors.Is(err, damaged) || requests.Load() != 1 || blamed {
 			t.Errorf("%d requests; a gateway is avoided: %v; %v", requests.Load(), blamed, err)

@@ -17,7 +17,7 @@ const bodyStall = 5 * time.Second
 // errShort is the store's word that an object ends before the range does.
 var errShort = errors.New("the object is too short")
 
-func (s *s3) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+func (s *s3) getExact(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
 	if err := CheckName(name); err != nil {
 		return nil, err
 	}

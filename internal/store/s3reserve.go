@@ -53,6 +53,7 @@ type bucketReserve struct {
 	seenAt atomic.Pointer[time.Time] // when that was last looked up
 	needed atomic.Pointer[need]
 	pieces atomic.Int64 // that are known to be there
+	looks  *hedger
 	wanted atomic.Int64 // the most pieces that an upload has called for
 
 	spending singleflight.Group // so that both copies of a snapshot get the room
@@ -62,7 +63,7 @@ type bucketReserve struct {
 	doubted bool // its last try found pieces that were not marked as whole
 }
 
-func (s *s3) Put(ctx context.Context, name string, data io.ReaderAt, size int64) error {
+func (s *s3) putExact(ctx context.Context, name string, data io.ReaderAt, size int64) error {
 	if s.owner.Load() == nil {
 		return s.put(ctx, name, data, size)
 	} else if mayUseReserve(name) {
@@ -75,10 +76,8 @@ func (s *s3) Put(ctx context.Context, name string, data io.ReaderAt, size int64)
 		s.reserve.seenAt.Store(new(time.Now()))
 		s.reserve.intact.Store(true)
 	}
-	var looking sync.WaitGroup
-	defer looking.Wait()
 	if at := s.reserve.seenAt.Load(); time.Since(*at) >= refillEvery && s.reserve.seenAt.CompareAndSwap(at, new(time.Now())) {
-		looking.Go(func() { s.noticeSpending(ctx) })
+		defer s.noticeSpending(ctx)()
 	}
 	err := s.put(ctx, name, data, size)
 	if errors.Is(err, ErrFull) {
@@ -88,11 +87,21 @@ func (s *s3) Put(ctx context.Context, name string, data io.ReaderAt, size int64)
 }
 
 // noticeSpending is for a node that stores too little to have been refused. It runs beside an upload, so as not to delay it.
-func (s *s3) noticeSpending(ctx context.Context) {
+// After that upload, await gives it twice the upload's time, since it makes more requests, or a little more than a hedge needs.
+func (s *s3) noticeSpending(ctx context.Context) (await func()) {
 	ctx, cancel := context.WithTimeout(ctx, refillEvery)
-	defer cancel()
-	if spent, _ := s.isSpent(ctx); spent {
-		s.reserve.intact.Store(false)
+	began := time.Now()
+	var looking sync.WaitGroup
+	looking.Go(func() {
+		defer cancel()
+		if spent, _ := s.isSpent(ctx); spent {
+			s.reserve.intact.Store(false)
+		}
+	})
+	return func() {
+		rest := time.AfterFunc(max(2*time.Since(began), leastPatience*3/2), cancel)
+		defer rest.Stop()
+		looking.Wait()
 	}
 }
 
@@ -164,7 +173,22 @@ func (s *s3) has(ctx context.Context, marker string) (bool, error) {
 	return err == nil, err
 }
 
+// isSpent asks the markers. If their disk is slow, it takes the word of a piece that is there: the pieces go half a second after the marker.
 func (s *s3) isSpent(ctx context.Context) (bool, error) {
+	c := contest{names: []string{wholeMarker, pieceName(0)}, polled: true, settles: func(name string, _ error) bool { return name == wholeMarker }}
+	return race(ctx, s.reserve.looks, c, func(ctx context.Context, name string) (bool, error) {
+		if name == wholeMarker {
+			return s.isMarkedSpent(ctx)
+		}
+		body, err := s.Get(ctx, name, 0, 0)
+		if err != nil {
+			return false, err
+		}
+		return false, body.Close()
+	})
+}
+
+func (s *s3) isMarkedSpent(ctx context.Context) (bool, error) {
 	if whole, err := s.has(ctx, wholeMarker); whole || err != nil {
 		return false, err
 	} else if kept, err := s.has(ctx, keptMarker); !kept {

@@ -83,11 +83,3 @@ func ToBeListed(ctx context.Context) context.Context {
 }
 
 type listedKey struct{}
-
-// Checksummed returns a context under which every upload to S3 has a checksum. Without it, a large one over plain HTTP has none,
-// so that its data is read only once.
-func Checksummed(ctx context.Context) context.Context {
-	return context.WithValue(ctx, checksumKey{}, true)
-}
-
-type checksumKey struct{}

@@ -42,6 +42,11 @@ func (gw *gateway) awaitProof() (done func()) {
 	}
 }
 
+func (gw *gateway) isSilent() bool {
+	served := gw.served.Load()
+	return served == nil || time.Since(*served) > servedWithin
+}
+
 // patiently makes a request, and repeats it while a gateway that serves others throttles it.
 func (gw *gateway) patiently(ctx context.Context, request func() error) error {
 	for repeats := 0; ; repeats++ {
@@ -49,7 +54,7 @@ func (gw *gateway) patiently(ctx context.Context, request func() error) error {
 		if err == nil || isFinal(err) {
 			gw.served.Store(new(time.Now()))
 		}
-		if served := gw.served.Load(); !IsThrottled(err) || repeats == throttledRepeats || served == nil || time.Since(*served) > servedWithin {
+		if !IsThrottled(err) || repeats == throttledRepeats || gw.isSilent() {
 			return err
 		}
 		if pause := throttledPause << repeats; !wait.Sleep(ctx, pause/2+rand.N(pause)) {

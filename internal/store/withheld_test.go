@@ -4,11 +4,8 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/base64"
-	"errors"
 	"net/http"
 	"testing"
-
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func TestOnlyARefusalOfAnObjectIsWithheldAndOnlyItsStateIsCold(t *testing.T) {
@@ -28,7 +25,7 @@ func TestOnlyARefusalOfAnObjectIsWithheldAndOnlyItsStateIsCold(t *testing.T) {
 }
 
 func TestUploadsHaveAChecksum(t *testing.T) {
-	for _, size := range []int{0, 1, maxPrehashedBytes + 1} {
+	for _, size := range []int{0, 1, maxHedgedBytes + 1} {
 		data := make([]byte, size)
 		sum := sha256.Sum256(data)
 		s, _ := scripted(t, func(r *http.Request) (*http.Response, error) {
@@ -37,27 +34,8 @@ func TestUploadsHaveAChecksum(t *testing.T) {
 			}
 			return accept()
 		})
-		ctx := t.Context()
-		if size > maxPrehashedBytes {
-			ctx = Checksummed(ctx)
-		}
-		if err := s.Put(ctx, "a", bytes.NewReader(data), int64(size)); err != nil {
+		if err := s.Put(t.Context(), "a", bytes.NewReader(data), int64(size)); err != nil {
 			t.Error(err)
 		}
 	}
-}
-
-func TestALargeUploadByPlainHTTPHasAChecksum(t *testing.T) {
-	breach := errors.New("the upload names no checksum, in a header or a trailer")
-	s, _ := scripted(t, func(r *http.Request) (*http.Response, error) {
-		if r.Header.Get(checksumHeader) != "" || r.Header.Get("x-amz-trailer") != "" {
-			breach = nil
-		}
-		return accept()
-	})
-	data := make([]byte, maxPrehashedBytes+1)
-	if err := s.Put(t.Context(), "a", bytes.NewReader(data), int64(len(data))); err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Shows(t, "2047", breach)
 }

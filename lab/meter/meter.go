@@ -16,6 +16,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -34,6 +35,7 @@ type Meter struct {
 	store   http.Handler
 	limiter *rate.Limiter
 	began   time.Time
+	starved atomic.Pointer[starvedDisk]
 
 	mu       sync.Mutex
 	requests []record.StoreRequest // timed from began
@@ -112,7 +114,9 @@ func (m *Meter) serve(w http.ResponseWriter, r *http.Request) {
 		m.requests = append(m.requests, request)
 	}()
 	time.Sleep(request.Wait)
-	m.store.ServeHTTP(body, r)
+	if disk := m.starved.Load(); disk == nil || disk.await(r) {
+		m.store.ServeHTTP(body, r)
+	}
 }
 
 func kindOf(r *http.Request) string {

@@ -64,8 +64,17 @@ type Cluster struct {
 
 // Store says what `lab run` puts between the cluster and its store. See package meter.
 type Store struct {
-	Metered   bool    `yaml:"metered"`    // count requests and bytes
-	PerSecond float64 `yaml:"per_second"` // and let only so many requests through
+	Metered   bool        `yaml:"metered"`    // count requests and bytes
+	PerSecond float64     `yaml:"per_second"` // and let only so many requests through
+	Starved   StarvedDisk `yaml:"starved"`
+}
+
+// A StarvedDisk is one of a store's Disks that hardly answers between At and Until, nor do listings.
+type StarvedDisk struct {
+	Disks int           `yaml:"disks"` // zero: none starves
+	Holds string        `yaml:"holds"` // a pattern for the name of an object on it
+	At    time.Duration `yaml:"at"`
+	Until time.Duration `yaml:"until"`
 }
 
 // Tenants own the crawls, a few of them most. With none, the operator does.

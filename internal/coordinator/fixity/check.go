@@ -242,7 +242,11 @@ func (b *batch) repair(c ledger.Crawl, o archive.Object, doubt doubt, to, from *
 		if err != nil {
 			return err
 		}
-		failure := to.Put(b.ctx, o.Name(), d, d.size)
+		upload := b.ctx
+		if !doubt.absent {
+			upload = store.Replacing(upload)
+		}
+		failure := to.Put(upload, o.Name(), d, d.size)
 		// The crawl may have lost the object meanwhile. That is seen to even if the term has ended.
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(b.ctx), failureRest)
 		defer cancel()

@@ -85,7 +85,7 @@ func (o *ownedReplica) Put(ctx context.Context, name string, data io.ReaderAt, s
 	if err := o.await(ctx); err != nil {
 		return err
 	}
-	return o.Store.Put(store.Checksummed(ctx), name, data, size) // for Object Lock
+	return o.Store.Put(ctx, name, data, size)
 }
 
 func (o *ownedReplica) Delete(ctx context.Context, name string) error {

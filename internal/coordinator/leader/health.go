@@ -18,7 +18,7 @@ func (l *leader) probeStore(ctx context.Context, s store.Store) error {
 	defer cancel()
 	switch began := time.Now(); {
 	case !l.health.StoreInDoubt():
-	case store.Probe(ctx, s, "probe") != nil:
+	case store.Probe(ctx, s, store.ProbeName) != nil:
 		l.health.StoreFailed(time.Now())
 	default:
 		l.health.StoreWorked(began, time.Now())

@@ -8,13 +8,14 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // FoldersPrefix begins the names of all crawls' folders.
 const FoldersPrefix = "warc/"
 
-const extentMark = "/extent-"
+const extentMark = store.ExtentMark
 
 // ExtentPrefix begins the names of a crawl's extents, which sort by generation.
 func ExtentPrefix(crawl string) string { return FoldersPrefix + crawl + extentMark }

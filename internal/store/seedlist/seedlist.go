@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	prefix      = "seeds/"
+	prefix      = store.SeedsPrefix
 	partBytes   = 128 << 10 // of text, and then the rest of a line
 	partsAtOnce = 8         // that one list has on their way to the store
 )
