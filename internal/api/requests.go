@@ -27,6 +27,7 @@ type CrawlRequest struct {
 	Render     *string           `json:"render,omitzero" enum:"auto,all,off" nullable:"false" doc:"Which pages a browser runs, to find what their scripts load: those where it may find something, all that have scripts, or none. Default auto."`
 	Posts      *string           `json:"posts,omitzero" enum:"reads,all,none" nullable:"false" doc:"Which of scripts' POSTs are sent: those that plainly only read, also all others at the seeds' hosts, or none. With all, the forms of pagers and of notices about cookies are sent too. Default reads."`
 	Clicks     *string           `json:"clicks,omitzero" enum:"safe,all,none" nullable:"false" doc:"Whose requests are fetched: those of controls that show content, also those of all others at the seeds' hosts, or none. Default safe."`
+	Ads        *string           `json:"ads,omitzero" enum:"sample,all,none" nullable:"false" doc:"Which pages may call advertising servers: every seed and the first three pages of each site, all pages, or none. Default sample."`
 	Cookies    *string           `json:"cookies,omitzero" enum:"seed,all" nullable:"false" doc:"Which cookies a URL gets: those that its seed and its own redirects set, or all that any response has set. Default seed."`
 	UserAgent  *string           `json:"user_agent,omitzero" maxLength:"512" pattern:"^[ -~]*$" patternDescription:"printable ASCII" doc:"Replaces the start of the User-Agent header, which still ends in crawl/ID."`
 	Headers    crawl.Headers     `json:"headers,omitzero" doc:"Secret headers for the seeds' hosts."`
@@ -190,6 +191,7 @@ func (r CrawlRequest) ApplyTo(spec *crawl.Spec) {
 	overlay(&spec.Render, r.Render)
 	overlay(&spec.Posts, r.Posts)
 	overlay(&spec.Clicks, r.Clicks)
+	overlay(&spec.Ads, r.Ads)
 	overlay(&spec.Cookies, r.Cookies)
 	overlay(&spec.UserAgent, r.UserAgent)
 	overlay(&spec.Scope.Kind, r.Scope.Kind)

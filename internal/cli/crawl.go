@@ -56,8 +56,8 @@ A URL without a scheme, such as example.org, is tried by https and then by http.
 
 It runs on the cluster at FAIRSHARE_URL, --url or --cluster, where it carries on
 if you press Ctrl-C. Otherwise it runs on a cluster inside this process, which
-takes --slots, --memory, --contact, --browser, --allow-net, --connect-to and
---resolver; Ctrl-C then ends the crawl and writes what it has saved.`,
+takes --slots, --memory, --contact, --browser, --ad-server, --allow-net, --connect-to
+and --resolver; Ctrl-C then ends the crawl and writes what it has saved.`,
 		Example: `  fairshare crawl https://example.org/ -o example.warc.gz
   fairshare crawl --seeds seeds.txt --scope page --detach
   fairshare crawl http://localhost:8000/ --allow-net 127.0.0.0/8 --delay 0s --connections 8`,
@@ -96,6 +96,7 @@ func (j *crawlJob) addRequestFlags(cmd *cobra.Command) {
 	flags.Var(optionalString(&r.Render), "render", "run pages' scripts in a browser, to find what they load: auto, all or off (default auto)")
 	flags.Var(optionalString(&r.Posts), "posts", "send scripts' POSTs that only read, all, which could change a site, or none: reads, all or none (default reads)")
 	flags.Var(optionalString(&r.Clicks), "clicks", "follow controls that show content, all, which could change a site, or none: safe, all or none (default safe)")
+	flags.Var(optionalString(&r.Ads), "ads", "save the advertising of the seeds and each site's first three pages, of all pages, or of none: sample, all or none (default sample)")
 	flags.Var(optionalString(&r.Cookies), "cookies", "send a URL those of its seed and its own redirects, or all: seed or all (default seed)")
 	flags.Var(optionalString(&r.UserAgent), "user-agent", "the start of the User-Agent header, which still ends in crawl/ID")
 	flags.StringArrayVarP(&j.headers, "header", "H", nil, "send this `'Name: value'` to the seeds' hosts; @FILE reads such lines from a file (repeatable)")
@@ -110,6 +111,7 @@ func (j *crawlJob) addRequestFlags(cmd *cobra.Command) {
 	addPaceFlags(cmd, &r.Name, &r.Weight, &r.Limits, &r.Politeness)
 	choices(cmd, "posts", crawl.PostsReads, crawl.PostsAll, crawl.PostsNone)
 	choices(cmd, "clicks", crawl.ClicksSafe, crawl.ClicksAll, crawl.ClicksNone)
+	choices(cmd, "ads", crawl.AdsSample, crawl.AdsAll, crawl.AdsNone)
 	choices(cmd, "cookies", crawl.CookiesSeed, crawl.CookiesAll)
 	choices(cmd, "linked-files", crawl.FilesAnyHost, crawl.FilesInScope)
 	choices(cmd, "render", crawl.RenderAuto, crawl.RenderAll, crawl.RenderOff)

@@ -160,6 +160,7 @@ func showSettings(w io.Writer, c crawl.Spec) {
 		mostFiles = "at most " + orNone(limit)
 	}
 	row(w, "linked files", fmt.Sprintf("%s, %s outside the scope", c.Scope.LinkedFiles, mostFiles))
+	row(w, "advertising", c.Ads)
 	for _, pattern := range c.Scope.Include {
 		row(w, "include", pattern)
 	}

@@ -17,6 +17,7 @@ type Spec struct {
 	Render        string     `json:"render,omitzero" doc:"Absent in crawls from before this field, which render nothing."`
 	Posts         string     `json:"posts,omitzero"`  // absent in crawls from before this field, which send none
 	Clicks        string     `json:"clicks,omitzero"` // likewise
+	Ads           string     `json:"ads,omitzero"`
 	Cookies       string     `json:"cookies,omitzero" doc:"Absent in crawls from before this field, which send all back."`
 	UserAgent     string     `json:"user_agent,omitzero"`
 	Headers       Headers    `json:"headers,omitempty" doc:"Their values are never shown."`
@@ -181,6 +182,7 @@ func DefaultSpec() Spec {
 		Render:     RenderAuto,
 		Posts:      PostsReads,
 		Clicks:     ClicksSafe,
+		Ads:        AdsSample,
 		Cookies:    CookiesSeed,
 	}
 }

@@ -23,6 +23,7 @@ const (
 	WarnNotCaptured      WarningCode = "not_captured"
 	WarnConsentWall      WarningCode = "consent_wall"
 	WarnClickWithheld    WarningCode = "click_not_followed"
+	WarnAdsLeftOut       WarningCode = "ads_left_out"
 	WarnURLFailed        WarningCode = "url_failed"
 	WarnURLBlocked       WarningCode = "url_blocked"
 	WarnAddressRefused   WarningCode = "address_refused"
@@ -120,6 +121,9 @@ func (c WarningCode) Advice() string {
 		return "Content behind the buttons or other controls of these pages may be missing. Either a control's request might change something at the site, as a vote does, or the page has too many controls to try. " +
 			"Try the example's controls in replay. If content is missing and all the controls are harmless, crawl again with clicks set to all. " +
 			"No setting makes a signed-in crawl accept a notice about cookies. For such a notice, agree in your own browser, save the browser's session, and crawl again with that session."
+	case WarnAdsLeftOut:
+		return "These requests to advertising servers were not made, so pages like the example lack their advertising. By default, only the seeds and the first three pages of each site get theirs. " +
+			"To save the advertising of every page, crawl again with ads set to all. That crawl takes several times the CPU."
 	case WarnURLFailed:
 		return "These URLs gave no response, or still gave a server error at the last try, so their content is missing. The crawl log lists the URLs. Retry the crawl later."
 	case WarnURLBlocked:

@@ -17,6 +17,7 @@ const followsAdvice = "internal/faulttest TestAUserWhoFollowsAWarningsAdviceGets
 var adviceTests = map[string]string{
 	"action_not_followed":        followsAdvice,
 	"address_refused":            "lab/e2e TestARetryGetsAPrivateAddressOnceTheWorkersAllowIt",
+	"ads_left_out":               "internal/renderer TestAdvertisingIsSampledAndTheAdviceGetsAllOfIt",
 	"backlog_full":               "internal/faulttest TestACrawlThatOverflowsTheBacklogWarnsAndPushesOutNoWatch",
 	"backlog_incomplete":         "internal/faulttest TestARunWarnsOnceIfItsBacklogMayBeIncomplete",
 	"bot_filter":                 "internal/coordinator/server TestASavedErrorThatIsAddedAsASeedIsSavedOnceAndARetryGetsIt",

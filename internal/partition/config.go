@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/adservers"
 	"github.com/harborlight/fairshare/internal/gate"
 	"github.com/harborlight/fairshare/internal/partition/frontier"
 	"github.com/harborlight/fairshare/internal/share/memory"
@@ -39,6 +40,8 @@ type Config struct {
 	// Garbled, unless nil, is told when reads of one object have each brought other bytes.
 	Garbled func()
 
+	// AdServers are the hosts that count as advertising.
+	AdServers adservers.List
 	// Renderers returns the addresses of those that are live. If there is none, it reports
 	// whether the cluster may have some all the same. Nil means that it has none.
 	Renderers func() (live []string, expected bool)

@@ -48,7 +48,7 @@ func (p *intake) leftOut(e crawl.Entry, skips map[string]int64) reread.LeftOut {
 
 // addLinks returns how many of a page's links are new, or may be.
 func (p *intake) addLinks(from crawl.Entry, links crawl.Links) int64 {
-	links, tiles := p.fitTiles(from, links)
+	links, tiles := p.fitTiles(from, p.withoutAds(from, links))
 	added := p.Admit(from, p.vetLinks(from, links))
 	p.tiles += tileCount(min(tiles, added))
 	if from.IsSeed() {

@@ -17,6 +17,7 @@ type intake struct {
 
 	files     linkedFiles
 	tiles     tileCount
+	adSample  adSample
 	renders   *rendering.Queue
 	rereads   *reread.Queue
 	lateLinks lateLinks

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/adservers"
 	"github.com/harborlight/fairshare/internal/crawl/leftout"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/partition/rendering"
@@ -87,6 +88,10 @@ func (p *renderedCrawl) NewJob() *wire.RenderJob {
 	return &wire.RenderJob{Crawl: p.crawl, Tenant: p.owner.GetTenant(), Terms: p.encodedTerms}
 }
 
+func (p *renderedCrawl) AdsOf(page *wire.RenderPage) (servers adservers.List, gets bool) {
+	return p.cfg.AdServers, p.intake.getsAds(rendering.Document(page))
+}
+
 func (p *renderedCrawl) Prospect(name string) rendering.Prospect {
 	url, _, _ := strings.Cut(name, " ") // See index.Entry.Name.
 	if h := p.queue.hosts[weburl.Host(url)]; h != nil && h.phase != noWork {
@@ -113,6 +118,7 @@ func (p *renderedCrawl) AddFinds(page *wire.RenderPage, reply *wire.RenderReply)
 	p.frontier.LeaveOut(reply.TooDeep)
 	if reply.Missing == 0 { // A load's last reply has them all.
 		p.intake.noteLeftOut(reply.LeftOut, from.URL)
+		p.intake.noteAdsLeftOut(reply.Skips[string(crawl.SkipAds)], from.URL)
 		p.tally.warnOfSchemes(from, leftout.Tally(reply.LeftOut).Sum(string(crawl.SkipScheme)))
 		if n := reply.Skips[string(crawl.SkipSwitch)]; n > 0 {
 			p.tally.warn(crawl.WarnActionSkipped, n, from.URL)

@@ -29,6 +29,7 @@ const (
 type judge struct {
 	from  crawl.Entry // the page's document
 	scope *crawl.Scope
+	isAd  func(crawl.Link) bool // nil if the page gets its advertising
 
 	mu      sync.Mutex
 	matched time.Duration
@@ -44,7 +45,11 @@ func (j *judge) admit(link crawl.Link) (crawl.Link, crawl.Skip) {
 	}
 	began := time.Now()
 	defer func() { j.matched += time.Since(began) }()
-	return j.scope.Admit(j.from, link)
+	link, skip := j.scope.Admit(j.from, link)
+	if skip == "" && j.isAd != nil && j.isAd(link) {
+		skip = crawl.SkipAds
+	}
+	return link, skip
 }
 
 func (j *judge) inScope(url string, hop crawl.Hop) bool {

@@ -32,6 +32,11 @@ type scriptedWeb struct {
 }
 
 func newScriptedWeb(t *testing.T, answer http.HandlerFunc) *scriptedWeb {
+	return newScriptedWebAt(t, "*.test", answer)
+}
+
+// newScriptedWebAt answers for the hosts that match a pattern of --connect-to.
+func newScriptedWebAt(t *testing.T, hosts string, answer http.HandlerFunc) *scriptedWeb {
 	long.AndWithRace(t)
 	t.Parallel()
 	web := new(scriptedWeb)
@@ -44,7 +49,7 @@ func newScriptedWeb(t *testing.T, answer http.HandlerFunc) *scriptedWeb {
 		answer(w, r)
 	}))
 	t.Cleanup(sites.Close)
-	web.Cluster = localtest.StartRendering(t, "*.test="+sites.Listener.Addr().String())
+	web.Cluster = localtest.StartRendering(t, hosts+"="+sites.Listener.Addr().String())
 	return web
 }
 

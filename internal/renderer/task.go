@@ -54,6 +54,9 @@ func (r *Renderer) runTask(t *turn, job *wire.RenderJob, h holder) (*wire.Render
 	j := &task{page: job.Page, archive: saved, holder: h, turn: t, known: map[browser.Link]bool{}, savedIn: map[browser.Link]string{}}
 	j.from = rendering.Document(job.Page)
 	j.scope = terms.Scope.MatchingWith(crawl.Matcher{Cache: r.patterns}).At(j.from)
+	if job.WithoutAds {
+		j.isAd = func(link crawl.Link) bool { return terms.IsAdvertising(job.AdServers, j.from, link) }
+	}
 	if terms.Spec.OnlyNew != nil {
 		if err := saved.openCollection(ctx, &terms.Spec, j.from); err != nil {
 			return nil, err
@@ -118,7 +121,7 @@ func (j *task) render(ctx context.Context, terms *partition.Terms) error {
 		wait = func(w browser.Wait) error { return j.wait(ctx, w) }
 	}
 	result, err := j.load(ctx, pagesArchive{j.archive, j.from.URL, name}, browser.Page{
-		Wait:  wait,
+		Wait: wait, Lessons: j.archive.job.Lessons,
 		Crawl: j.archive.job.Crawl, URL: rendering.Address(j.page), Captured: document.captured, UserAgent: spec.UserAgent, ObeyNofollow: j.scope.ObeysNofollow(), Earlier: j.page.Earlier,
 		Clicks: spec.Clicks, Blank: j.page.Blank, Takes: j.inScope, From: rendering.TurnedAway(j.page), IsSeed: j.from.IsSeed(), BehindNotice: name != j.from.URL, Passive: spec.IsPassive(),
 		Posts: spec.Posts, AtSeeds: terms.Trust.HasSeedAt, Session: terms.Session, Texts: j.texts(ctx, terms.Session, scripts),
@@ -179,6 +182,9 @@ func (j *task) finish(ctx context.Context, result browser.Result, isLast bool) e
 		return err
 	}
 	proto.Merge(&j.RenderReply, &r.RenderReply)
+	if !j.Incomplete { // Otherwise the crawl may not have been told all that the lessons stand for.
+		j.Lessons, j.Prefetches = result.Lessons, result.Prefetches
+	}
 	j.Sought, j.Walled = result.Sought, result.Walled && result.Consent == nil
 	j.Withheld = result.Unclicked || slices.ContainsFunc(result.Withheld, func(url string) bool { return j.inScope(url, crawl.HopEmbed) })
 	if j.Incomplete = j.Incomplete || spoiled; isLast && len(missing) > 0 {

@@ -7,7 +7,10 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/renderer/browser"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -40,7 +43,11 @@ func (j *task) noteProgress(result browser.Result) {
 	if int32(result.Answered) > page.Furthest {
 		page.Furthest, page.Stalls = int32(result.Answered), 0
 	}
-	page.Steps, page.Earlier, page.Uncaptured = page.Steps+1, result.Earlier, len(result.Uncaptured) > 0
+	page.Steps, page.Earlier, page.Uncaptured = page.Steps+1, result.Earlier, slices.ContainsFunc(result.Uncaptured, func(example string) bool {
+		_, url, _ := strings.Cut(example, " ")
+		url, err := weburl.Normalize(url)
+		return err != nil || j.isAd == nil || !j.isAd(crawl.Link{URL: []byte(url), Hop: crawl.HopEmbed})
+	})
 }
 
 // wait is browser.Page.Wait.

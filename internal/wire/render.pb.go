@@ -209,9 +209,12 @@ type RenderJob struct {
 	Crawl         string                 `protobuf:"bytes,1,opt,name=crawl,proto3" json:"crawl,omitempty"`
 	Tenant        string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Terms         *Terms                 `protobuf:"bytes,3,opt,name=terms,proto3" json:"terms,omitempty"`
-	Page          *RenderPage            `protobuf:"bytes,4,opt,name=page,proto3" json:"page,omitempty"`                                      // Without one it is a control, which only shows whether the renderer could serve the crawl.
-	Awaited       []string               `protobuf:"bytes,5,rep,name=awaited,proto3" json:"awaited,omitempty"`                                // those of page.missed that may still come, and are worth waiting for
-	ArchiveBytes  int64                  `protobuf:"varint,6,opt,name=archive_bytes,json=archiveBytes,proto3" json:"archive_bytes,omitempty"` // the archive is at least this long
+	Page          *RenderPage            `protobuf:"bytes,4,opt,name=page,proto3" json:"page,omitempty"`                                                                                    // Without one it is a control, which only shows whether the renderer could serve the crawl.
+	Awaited       []string               `protobuf:"bytes,5,rep,name=awaited,proto3" json:"awaited,omitempty"`                                                                              // those of page.missed that may still come, and are worth waiting for
+	ArchiveBytes  int64                  `protobuf:"varint,6,opt,name=archive_bytes,json=archiveBytes,proto3" json:"archive_bytes,omitempty"`                                               // the archive is at least this long
+	WithoutAds    bool                   `protobuf:"varint,30,opt,name=without_ads,json=withoutAds,proto3" json:"without_ads,omitempty"`                                                    // the page must not call advertising servers
+	AdServers     []string               `protobuf:"bytes,31,rep,name=ad_servers,json=adServers,proto3" json:"ad_servers,omitempty"`                                                        // adservers.List
+	Lessons       map[uint64]string      `protobuf:"bytes,32,rep,name=lessons,proto3" json:"lessons,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // lessons.Set
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -288,6 +291,27 @@ func (x *RenderJob) GetArchiveBytes() int64 {
 	return 0
 }
 
+func (x *RenderJob) GetWithoutAds() bool {
+	if x != nil {
+		return x.WithoutAds
+	}
+	return false
+}
+
+func (x *RenderJob) GetAdServers() []string {
+	if x != nil {
+		return x.AdServers
+	}
+	return nil
+}
+
+func (x *RenderJob) GetLessons() map[uint64]string {
+	if x != nil {
+		return x.Lessons
+	}
+	return nil
+}
+
 type RenderReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Page          *RenderPage            `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
@@ -305,7 +329,9 @@ type RenderReply struct {
 	Sought        []byte                 `protobuf:"bytes,6,opt,name=sought,proto3" json:"sought,omitempty"`                                                                           // crawl.Names: those by which its scripts looked for elements
 	Sketch        []byte                 `protobuf:"bytes,100,opt,name=sketch,proto3" json:"sketch,omitempty"`                                                                         // novelty.Sketch of what it shows, if it was run
 	Needs         []*Need                `protobuf:"bytes,120,rep,name=needs,proto3" json:"needs,omitempty"`
-	Again         []*RenderPage          `protobuf:"bytes,7,rep,name=again,proto3" json:"again,omitempty"` // pages of retried crawls that may have lacked it, if it is no page. Only url and depth are set
+	Lessons       map[uint64]string      `protobuf:"bytes,30,rep,name=lessons,proto3" json:"lessons,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`       // lessons.Set: those that the load has learnt or used. Only its last reply has any
+	Prefetches    map[string]uint64      `protobuf:"bytes,31,rep,name=prefetches,proto3" json:"prefetches,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"` // browser.Result.Prefetches
+	Again         []*RenderPage          `protobuf:"bytes,7,rep,name=again,proto3" json:"again,omitempty"`                                                                                        // pages of retried crawls that may have lacked it, if it is no page. Only url and depth are set
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -445,6 +471,20 @@ func (x *RenderReply) GetNeeds() []*Need {
 	return nil
 }
 
+func (x *RenderReply) GetLessons() map[uint64]string {
+	if x != nil {
+		return x.Lessons
+	}
+	return nil
+}
+
+func (x *RenderReply) GetPrefetches() map[string]uint64 {
+	if x != nil {
+		return x.Prefetches
+	}
+	return nil
+}
+
 func (x *RenderReply) GetAgain() []*RenderPage {
 	if x != nil {
 		return x.Again
@@ -469,14 +509,22 @@ const file_render_proto_rawDesc = "" +
 	"\rAnnounceReply\"Q\n" +
 	"\x0fManifestRequest\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12(\n" +
-	"\adamaged\x18\x02 \x01(\v2\x0e.fairshare.RefR\adamaged\"\xcb\x01\n" +
+	"\adamaged\x18\x02 \x01(\v2\x0e.fairshare.RefR\adamaged\"\x84\x03\n" +
 	"\tRenderJob\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12&\n" +
 	"\x05terms\x18\x03 \x01(\v2\x10.fairshare.TermsR\x05terms\x12)\n" +
 	"\x04page\x18\x04 \x01(\v2\x15.fairshare.RenderPageR\x04page\x12\x18\n" +
 	"\aawaited\x18\x05 \x03(\tR\aawaited\x12#\n" +
-	"\rarchive_bytes\x18\x06 \x01(\x03R\farchiveBytes\"\xdc\x04\n" +
+	"\rarchive_bytes\x18\x06 \x01(\x03R\farchiveBytes\x12\x1f\n" +
+	"\vwithout_ads\x18\x1e \x01(\bR\n" +
+	"withoutAds\x12\x1d\n" +
+	"\n" +
+	"ad_servers\x18\x1f \x03(\tR\tadServers\x12;\n" +
+	"\alessons\x18  \x03(\v2!.fairshare.RenderJob.LessonsEntryR\alessons\x1a:\n" +
+	"\fLessonsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xde\x06\n" +
 	"\vRenderReply\x12)\n" +
 	"\x04page\x18\x01 \x01(\v2\x15.fairshare.RenderPageR\x04page\x12\x18\n" +
 	"\amissing\x18\x02 \x01(\x05R\amissing\x12\x17\n" +
@@ -495,12 +543,22 @@ const file_render_proto_rawDesc = "" +
 	"\bleft_out\x18\xb1\x01 \x03(\v2\x12.fairshare.LeftOutR\aleftOut\x12\x16\n" +
 	"\x06sought\x18\x06 \x01(\fR\x06sought\x12\x16\n" +
 	"\x06sketch\x18d \x01(\fR\x06sketch\x12%\n" +
-	"\x05needs\x18x \x03(\v2\x0f.fairshare.NeedR\x05needs\x12+\n" +
+	"\x05needs\x18x \x03(\v2\x0f.fairshare.NeedR\x05needs\x12=\n" +
+	"\alessons\x18\x1e \x03(\v2#.fairshare.RenderReply.LessonsEntryR\alessons\x12F\n" +
+	"\n" +
+	"prefetches\x18\x1f \x03(\v2&.fairshare.RenderReply.PrefetchesEntryR\n" +
+	"prefetches\x12+\n" +
 	"\x05again\x18\a \x03(\v2\x15.fairshare.RenderPageR\x05again\x1a8\n" +
 	"\n" +
 	"SkipsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a:\n" +
+	"\fLessonsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a=\n" +
+	"\x0fPrefetchesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01B0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
 
 var (
 	file_render_proto_rawDescOnce sync.Once
@@ -514,36 +572,42 @@ func file_render_proto_rawDescGZIP() []byte {
 	return file_render_proto_rawDescData
 }
 
-var file_render_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_render_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_render_proto_goTypes = []any{
 	(*RendererReport)(nil),  // 0: fairshare.RendererReport
 	(*AnnounceReply)(nil),   // 1: fairshare.AnnounceReply
 	(*ManifestRequest)(nil), // 2: fairshare.ManifestRequest
 	(*RenderJob)(nil),       // 3: fairshare.RenderJob
 	(*RenderReply)(nil),     // 4: fairshare.RenderReply
-	nil,                     // 5: fairshare.RenderReply.SkipsEntry
-	(*Ref)(nil),             // 6: fairshare.Ref
-	(*Terms)(nil),           // 7: fairshare.Terms
-	(*RenderPage)(nil),      // 8: fairshare.RenderPage
-	(*Cookie)(nil),          // 9: fairshare.Cookie
-	(*LeftOut)(nil),         // 10: fairshare.LeftOut
-	(*Need)(nil),            // 11: fairshare.Need
+	nil,                     // 5: fairshare.RenderJob.LessonsEntry
+	nil,                     // 6: fairshare.RenderReply.SkipsEntry
+	nil,                     // 7: fairshare.RenderReply.LessonsEntry
+	nil,                     // 8: fairshare.RenderReply.PrefetchesEntry
+	(*Ref)(nil),             // 9: fairshare.Ref
+	(*Terms)(nil),           // 10: fairshare.Terms
+	(*RenderPage)(nil),      // 11: fairshare.RenderPage
+	(*Cookie)(nil),          // 12: fairshare.Cookie
+	(*LeftOut)(nil),         // 13: fairshare.LeftOut
+	(*Need)(nil),            // 14: fairshare.Need
 }
 var file_render_proto_depIdxs = []int32{
-	6,  // 0: fairshare.ManifestRequest.damaged:type_name -> fairshare.Ref
-	7,  // 1: fairshare.RenderJob.terms:type_name -> fairshare.Terms
-	8,  // 2: fairshare.RenderJob.page:type_name -> fairshare.RenderPage
-	8,  // 3: fairshare.RenderReply.page:type_name -> fairshare.RenderPage
-	5,  // 4: fairshare.RenderReply.skips:type_name -> fairshare.RenderReply.SkipsEntry
-	9,  // 5: fairshare.RenderReply.consent:type_name -> fairshare.Cookie
-	10, // 6: fairshare.RenderReply.left_out:type_name -> fairshare.LeftOut
-	11, // 7: fairshare.RenderReply.needs:type_name -> fairshare.Need
-	8,  // 8: fairshare.RenderReply.again:type_name -> fairshare.RenderPage
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	9,  // 0: fairshare.ManifestRequest.damaged:type_name -> fairshare.Ref
+	10, // 1: fairshare.RenderJob.terms:type_name -> fairshare.Terms
+	11, // 2: fairshare.RenderJob.page:type_name -> fairshare.RenderPage
+	5,  // 3: fairshare.RenderJob.lessons:type_name -> fairshare.RenderJob.LessonsEntry
+	11, // 4: fairshare.RenderReply.page:type_name -> fairshare.RenderPage
+	6,  // 5: fairshare.RenderReply.skips:type_name -> fairshare.RenderReply.SkipsEntry
+	12, // 6: fairshare.RenderReply.consent:type_name -> fairshare.Cookie
+	13, // 7: fairshare.RenderReply.left_out:type_name -> fairshare.LeftOut
+	14, // 8: fairshare.RenderReply.needs:type_name -> fairshare.Need
+	7,  // 9: fairshare.RenderReply.lessons:type_name -> fairshare.RenderReply.LessonsEntry
+	8,  // 10: fairshare.RenderReply.prefetches:type_name -> fairshare.RenderReply.PrefetchesEntry
+	11, // 11: fairshare.RenderReply.again:type_name -> fairshare.RenderPage
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_render_proto_init() }
@@ -559,7 +623,7 @@ func file_render_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_render_proto_rawDesc), len(file_render_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -30,6 +30,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/adservers"
 	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/worker/health"
 	"github.com/harborlight/fairshare/internal/worker/importer"
@@ -64,6 +65,7 @@ type Config struct {
 	Contact           string // for the User-Agent
 	AllowNets         []netip.Prefix
 	ConnectTo         []string
+	AdServers         adservers.List
 	Resolver, Proxy   string
 	ProxyGetsNames    bool
 	CommitInterval    time.Duration // zero means DefaultCommitInterval
@@ -295,7 +297,7 @@ func (w *Worker) newSession(ctx context.Context) *session.Session {
 
 func (w *Worker) newCrawls(serving context.Context, s *session.Session, shipper *ship.Shipper, repacker *ship.Repacker, r *reports) *hold.Crawls {
 	cfg := hold.Config{
-		Session: s, Shipper: shipper, Repacker: repacker, ExtentBytes: w.cfg.ExtentBytes,
+		Session: s, Shipper: shipper, Repacker: repacker, ExtentBytes: w.cfg.ExtentBytes, AdServers: w.cfg.AdServers,
 		Resources: w.resources, Health: w.health, Network: w.network, Frontiers: w.frontiers, Copies: &w.lender.copies,
 		Grants: &w.grants, ReportNow: r.due.Raise, Started: r.noteStart,
 		Import: func(wanted context.Context, a *wire.Assignment) {

@@ -24,7 +24,7 @@ const (
 		"limits": {"max_pages": 5001, "max_frontier": 5002, "max_slots": 7, "fetch_timeout_ms": 12345, "max_body_bytes": 1000001, "host_patience_s": 1001, "embed_wait_s": 0,
 			"max_bytes": 1000000007, "max_seconds": 100003, "max_pages_per_host": 5003, "max_bytes_per_host": 100000007, "max_pages_per_domain": 5004, "max_linked_files": 77, "max_bytes_per_domain": 200000007},
 		"politeness": {"delay_ms": 60001, "embed_delay_ms": 7, "connections": 2, "robots": "links", "nofollow": "ignore"},
-		"render": "off", "posts": "all", "clicks": "none", "cookies": "all", "user_agent": "Ours/1.0", "headers": {"X-Key": "0123456789abcdef"},
+		"render": "off", "posts": "all", "clicks": "none", "ads": "none", "cookies": "all", "user_agent": "Ours/1.0", "headers": {"X-Key": "0123456789abcdef"},
 		"session": {"cookies": [{"name": "sid", "value": "fedcba9876543210", "domain": "a.test", "path": "/"}, {"name": "theme", "value": "dark", "domain": "a.test", "path": "/"}]}, "verify_tls": false, "keep_alive": false,
 		"only_new": {"pages_s": 0, "embeds_s": null}, "collection": "news", "metadata": ` + everyElement + `, "dedup_against": "collection"}`
 )

@@ -113,6 +113,8 @@ func (q *Queue) prepareJob(now time.Time, o *openPage) bool {
 		}
 		o.job = q.crawl.NewJob()
 		o.job.Page, o.job.Awaited = o.RenderPage, awaited
+		servers, getsAds := q.crawl.AdsOf(o.RenderPage)
+		o.job.AdServers, o.job.WithoutAds, o.job.Lessons = servers, !getsAds, q.lessons.All()
 		o.needs, o.notBefore = q.crawl.Progress().Settled, now
 	}
 	uncommitted := settled(q.committed) < o.needs
@@ -164,6 +166,7 @@ func (q *Queue) Rendered(now time.Time, job *wire.RenderJob, reply *wire.RenderR
 	delete(q.tried, digest(o.Url))
 	page := proto.CloneOf(reply.Page)
 	foundBefore := q.found
+	learn(&q.lessons, reply)
 	q.addFinds(page, reply)
 	// A limit drops tiles without a record, so only the holder can tell that what the page still misses will never come.
 	progress := q.crawl.Progress()
@@ -201,6 +204,9 @@ func (q *Queue) Rendered(now time.Time, job *wire.RenderJob, reply *wire.RenderR
 	q.stepAside(o)
 	q.noteSought(page, reply.Sought)
 	q.judge(page)
+	if reply.Skips[string(crawl.SkipAds)] > 0 && q.crawl.Spec().Ads == crawl.AdsSample {
+		q.classOf(page).advertises = true
+	}
 	q.removePage(page)
 	return nil
 }

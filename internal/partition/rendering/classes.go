@@ -46,6 +46,8 @@ type class struct {
 	fruitless int
 	unwanted  int
 
+	advertises bool // Its pages call advertising servers, so a seed among them is rendered for its advertising.
+
 	passedOver int64  // pages, since one last found something
 	example    string // of those
 	changed    bool   // since the last commit
@@ -125,7 +127,7 @@ func (q *Queue) wanted(page *wire.RenderPage) bool {
 }
 
 func (q *Queue) wantedIn(c *class, page *wire.RenderPage) bool {
-	return page.Steps > 0 || c.fruitless < CloseAfter || q.certain(page) || c.seeks(page)
+	return page.Steps > 0 || c.fruitless < CloseAfter || q.certain(page) || c.seeks(page) || c.advertises && Document(page).IsSeed()
 }
 
 // seeks reports whether a page has a name that the class's scripts look for, and that may yet lead to something.

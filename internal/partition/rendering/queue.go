@@ -17,6 +17,8 @@ import (
 
 	archiveindex "github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/adservers"
+	"github.com/harborlight/fairshare/internal/crawl/lessons"
 	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -45,6 +47,8 @@ type Crawl interface {
 	Renderers() (live []string, expected bool)
 	// NewJob returns a job that lacks only its page. Jobs share their terms, which can be large.
 	NewJob() *wire.RenderJob
+	// AdsOf reports whether a page gets its advertising, and which servers count as such.
+	AdsOf(page *wire.RenderPage) (servers adservers.List, gets bool)
 	// Prospect says what can be expected of a URL that a page has missed.
 	Prospect(url string) Prospect
 	// AddFinds takes a reply's links into the frontier, and returns how many of them are new.
@@ -85,6 +89,7 @@ type Queue struct {
 	open      []*openPage
 	putOff    []*wire.RenderPage // see putoff.go
 	committed *wire.Position
+	lessons   lessons.Book
 
 	account    *memory.Account
 	memory     *memory.Charge
@@ -128,7 +133,7 @@ func (q *Queue) charge() {
 
 // size is the memory that the queue takes. A page or a class takes about twice its overhead.
 func (q *Queue) size() int64 {
-	return int64(q.bytes + q.missed + q.exampleBytes + pageOverhead*(len(q.pages)+len(q.spill.parts)+len(q.tried)/4+2*len(q.byKey)+len(q.routes)/4+q.names/8))
+	return int64(q.bytes + q.missed + q.exampleBytes + q.lessons.Bytes() + pageOverhead*(len(q.pages)+len(q.spill.parts)+len(q.tried)/4+2*len(q.byKey)+len(q.routes)/4+q.names/8))
 }
 
 // renderers returns those that are live, and whether the crawl should count on having one.
@@ -297,7 +302,7 @@ func (q *Queue) Abandon() {
 		q.removePage(page)
 	}
 	q.endWaits()
-	q.open, q.classes = nil, classes{}
+	q.open, q.classes, q.lessons = nil, classes{}, lessons.Book{}
 	clear(q.tried)
 	q.abandonSpilled()
 }

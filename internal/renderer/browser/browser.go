@@ -30,6 +30,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/leftout"
+	"github.com/harborlight/fairshare/internal/crawl/lessons"
 	"github.com/harborlight/fairshare/internal/web/novelty"
 	"github.com/harborlight/fairshare/internal/web/signin"
 )
@@ -87,9 +88,10 @@ type Page struct {
 	Captured     time.Time // the same in every load
 	UserAgent    string
 	ObeyNofollow bool
-	Earlier      []string // from the last load's Result
-	NoErrors     bool     // It is run only for its Forward. A call that would fail gets no answer, so that no branch for errors is taken.
-	Receipts     bool     // Under NoErrors, a call that the crawl does not send seems to succeed.
+	Earlier      []string    // from the last load's Result
+	Lessons      lessons.Set // of the crawl's other pages
+	NoErrors     bool        // It is run only for its Forward. A call that would fail gets no answer, so that no branch for errors is taken.
+	Receipts     bool        // Under NoErrors, a call that the crawl does not send seems to succeed.
 
 	// Wait returns once the Archive has the misses, or the page is to go on without them. An error ends the render.
 	// Calls do not overlap. If it is nil, the page never waits.
@@ -122,24 +124,26 @@ type Archive interface {
 // A Result is what a render found.
 type Result struct {
 	Missed      []Miss
-	Needed      []string        // the scripts that it asked for, and their data, whether or not it got them
-	Links       []Link          // of the final DOM
-	CalledFiles map[string]bool // the URLs of those that it says are files
-	Framed      FramedLinks     // which of those only a frame of another origin has
-	Unsupported leftout.Tally   // its links by ftp and the like
-	Forward     string          // where it first goes by itself
-	Misled      bool            // That may be no move, but an advertisement, or a branch for errors since its scripts had lacked something.
-	Cut         string          // the first bound or flaw that may have cost it content, although it could go on
-	Routes      []string        // URLs that end in #/… or #!…, each of which is a page to render but not to fetch
-	Uncaptured  []string        // examples of what no crawl can save, such as "POST https://example.org/graphql"
-	Withheld    []string        // examples of what its controls asked for, and might change something
-	Unclicked   bool            // It had more controls than there was time for.
-	Consent     *Consent        // It is a wall, to which the browser has agreed.
-	Walled      bool            // It is a wall, which the crawl cannot or must not pass.
-	Earlier     []string        // for the next load: a few KiB of the URLs that were missed so far
-	Sought      crawl.Names     // the words of the selectors, class names and ids by which its scripts looked for elements
-	Sketch      novelty.Sketch  // of the final DOM
-	Answered    int             // the resources that it has got, which tells how far it has come
+	Needed      []string          // the scripts that it asked for, and their data, whether or not it got them
+	Links       []Link            // of the final DOM
+	CalledFiles map[string]bool   // the URLs of those that it says are files
+	Framed      FramedLinks       // which of those only a frame of another origin has
+	Unsupported leftout.Tally     // its links by ftp and the like
+	Forward     string            // where it first goes by itself
+	Misled      bool              // That may be no move, but an advertisement, or a branch for errors since its scripts had lacked something.
+	Cut         string            // the first bound or flaw that may have cost it content, although it could go on
+	Routes      []string          // URLs that end in #/… or #!…, each of which is a page to render but not to fetch
+	Uncaptured  []string          // examples of what no crawl can save, such as "POST https://example.org/graphql"
+	Withheld    []string          // examples of what its controls asked for, and might change something
+	Unclicked   bool              // It had more controls than there was time for.
+	Consent     *Consent          // It is a wall, to which the browser has agreed.
+	Walled      bool              // It is a wall, which the crawl cannot or must not pass.
+	Earlier     []string          // for the next load: a few KiB of the URLs that were missed so far
+	Sought      crawl.Names       // the words of the selectors, class names and ids by which its scripts looked for elements
+	Lessons     lessons.Set       // those that it has learnt or used
+	Prefetches  map[string]uint64 // the URLs that it has been the first to prefetch, with the keys of their lessons
+	Sketch      novelty.Sketch    // of the final DOM
+	Answered    int               // the resources that it has got, which tells how far it has come
 	CPU         time.Duration
 }
 

@@ -52,7 +52,10 @@ func (t *tab) click() {
 	for clicks := 0; t.ctx.Err() == nil && !r.awaitsForm; clicks++ {
 		c, reload := r.next(r.present)
 		switch {
+		case c != nil && r.requests.notes.knows(c):
+			c.done, clicks = true, clicks-1
 		case c == nil && !reload: // Some may have been out of reach.
+			r.requests.notes.learnOfMenus(r.all)
 			t.requests.leaveUnclicked(slices.ContainsFunc(r.all, func(c *control) bool { return c.isDue() && c.mayMatter() && c.clicks == 0 && c.family.fruit > 0 }))
 			return
 		case c != nil && c.rank == rankChange && len(r.page.Earlier) == 0 && r.requests.awaits(): // It is clicked only for the warning, which the next load gives.
@@ -155,9 +158,10 @@ func (r *reader) press(c *control) {
 	if c.rank == rankLink { // A blank page asks for the same, whether it is loaded or a router leads to it.
 		o.fruitful = !r.page.Blank || !o.left || waits
 	}
-	if c.followed && (o.left && !waits || data != "") && len(r.routed) < 5*maxURLs {
-		r.routed[c.Link] = data
+	if c.followed && (o.left && !waits || data != "") {
+		r.requests.notes.learn(c.routedKey(), "1")
 	}
+	c.stirred = c.stirred || isNew || r.events.Load() > events || r.url != from
 	r.clicked(c, o)
 	r.take(seen, false)
 	if o.fruitful && !o.left && !misled && p != changesSite && len(effects.documents) > 0 {
@@ -242,6 +246,7 @@ func (r *reader) depart(c *control, p purpose, from string, n notice) (reloads b
 		switch document, _ := crawl.SplitRoute(url); {
 		case document == here:
 			reloads = true
+		case c.isRoutersFile(document):
 		case p != changesSite && r.judgeDeparture(c, n, document):
 		case r.page.maySendAll(document) || c.leadsToPage(p, document):
 			r.requests.follow(url)

@@ -15,6 +15,7 @@ type description struct {
 	Peers       int  // the members of its family nearby, with itself
 	Scale       bool // It is a number among peers that do not show which of them is the present page.
 	Opens       bool // Its role is to show a part of the page.
+	Unfolds     bool // It opens a menu of the site, whose links are in the page already.
 	Selects     bool // It is an option of a menu.
 	Pictured    bool // It is a picture, or lies in a player.
 	Overlaid    bool // It lies over the page.

@@ -115,6 +115,7 @@
       peers: peers.length,
       scale: /^\d+$/.test(label(e)) && isScale(peers),
       opens: is(e, "summary,[role=tab],[role=treeitem],[aria-expanded],[aria-controls],[aria-haspopup],[aria-selected],[popovertarget],[commandfor],[role=tablist] *"),
+      unfolds: is(e, "[aria-expanded],[aria-haspopup]") && !!within(e, "nav,[role=navigation]") && !within(e, "main,article,[role=main]") && !!e.nextElementSibling && !!first(e.nextElementSibling, "a[href]:not([href^='#'])"),
       selects: !!menu(e) && menu(e).form?.method !== "post",
       pictured: !!isLarge(picture(e)) || (!address(e) && lineage(e, 3).some((a) => a.textContent.length < 200 && first(a, "video,audio"))),
       overlaid: !!overlay,

@@ -179,22 +179,9 @@ func (r *reader) mayPress(link *control) bool {
 	link.Link = url
 	link.followed = weburl.Origin(url) == weburl.Origin(here) && !(link.Nofollow && r.page.ObeyNofollow) && r.page.Takes(url, crawl.HopLink)
 	if link.followed {
-		return !r.hasRouted(url)
+		return r.requests.notes.recall(link.routedKey()) == ""
 	}
 	return path(url) == path(here) || link.rank != rankLink || file.MatchString(url) || link.frame.context != 0 && weburl.Origin(url) == link.frame.origin
-}
-
-// hasRouted reports whether the archive is known to have what a router needs for a link.
-func (r *reader) hasRouted(link string) bool {
-	data, ok := r.routed[link]
-	if data != "" {
-		saved, err := r.requests.archive.Open(r.ctx, data)
-		if ok = err == nil; ok {
-			saved.Close()
-			r.routed[link] = ""
-		}
-	}
-	return ok
 }
 
 // effects is what the page has changed since the last call.

@@ -130,6 +130,7 @@ func (r *requests) result() Result {
 		}
 	}
 	result := &r.found
+	result.Lessons, result.Prefetches = r.notes.learnt, r.notes.prefetches
 	result.Answered = r.answered + len(result.Needed) // Those have come from the window's cache.
 	for _, res := range r.order {
 		if res.forScripts {

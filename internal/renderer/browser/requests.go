@@ -157,6 +157,7 @@ type requests struct {
 	notedBytes int             // of found.Earlier
 	called     map[string]bool // the shapes of the requests that may be batches
 	list       list
+	notes      notebook
 	sitesCookies
 	doubts
 	waits
@@ -165,7 +166,7 @@ type requests struct {
 func newRequests(page Page, archive Archive, stop context.CancelCauseFunc) *requests {
 	return &requests{
 		found: Result{Earlier: slices.Clone(page.Earlier)}, notedBytes: len(strings.Join(page.Earlier, "")), called: map[string]bool{}, proven: map[string]bool{},
-		page: page, earlier: page.earlier(), archive: archive, stop: stop, readers: make(chan struct{}, 16), sitesCookies: page.sessionsCookies(),
+		notes: notebook{given: page.Lessons}, page: page, earlier: page.earlier(), archive: archive, stop: stop, readers: make(chan struct{}, 16), sitesCookies: page.sessionsCookies(),
 		documents: map[cdp.FrameID]*resource{}, resources: map[identity]*resource{}, asked: map[string]bool{}, variants: map[string]int{}, linked: map[Link]bool{}, routes: map[string]bool{}, tripped: map[string]bool{},
 	}
 }
@@ -233,6 +234,7 @@ func (r *requests) decide(ctx context.Context, q request, mainFrame bool) func()
 		}
 		return empty(0)
 	}
+	url = r.notes.firstPrefetch(q, url)
 	details, ok := r.page.details(r.withScriptsCookies(q, url), url)
 	if !ok || len(details.Get(crawl.ScriptHeaders)) > maxHeaderBytes {
 		r.refuse(q, url)

@@ -30,6 +30,7 @@ type control struct {
 	barren int      // how many of the clicks that led to it, counting backwards, found nothing
 
 	done      bool
+	stirred   bool // It has led to a request, or has revealed another control.
 	clicks    int
 	fruitless int // of the latest of those
 	detours   int // clicks and loads that may still be spent on bringing it back

@@ -41,7 +41,6 @@ type window struct {
 	framing atomic.Bool   // It has yet to finish a frame.
 
 	script page.ScriptIdentifier // that runs before the present page's own
-	routed map[string]string     // links that a router has taken, and the name of the data that it asked for, if any
 }
 
 // open gives the render a blank window.
@@ -55,7 +54,7 @@ func (t *tab) open() {
 		}
 		t.dispose()
 	}
-	t.window = &window{crawl: t.page.Crawl, site: site, routed: map[string]string{}}
+	t.window = &window{crawl: t.page.Crawl, site: site}
 	t.context = do(t, "", target.CreateBrowserContext, target.CreateBrowserContextParams{}).BrowserContextID
 	do(t, "", browser.SetDownloadBehavior, browser.SetDownloadBehaviorParams{Behavior: "deny", BrowserContextID: t.context})
 	blank := target.CreateTargetParams{URL: "about:blank", BrowserContextID: t.context, EnableBeginFrameControl: new(true)}

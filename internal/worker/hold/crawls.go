@@ -28,6 +28,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/harborlight/fairshare/internal/crawl/adservers"
 	"github.com/harborlight/fairshare/internal/worker/health"
 
 	"github.com/harborlight/fairshare/internal/partition/frontier"
@@ -49,6 +50,7 @@ type Config struct {
 	Resources *pipeline.Resources
 	Health    *health.Monitor // its Store is the way to the store
 	Network   rpc.Network
+	AdServers adservers.List
 	Frontiers *frontier.Pool
 	Copies    *standby.Copies              // of the logs of crawls that this worker holds, or stands by for
 	Grants    *atomic.Pointer[wire.Grants] // the leader's latest, under any lease

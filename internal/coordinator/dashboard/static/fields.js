@@ -115,7 +115,7 @@ export function copyOf(crawl) {
 const groups = {
   "Scope and politeness": [["scope.exclude", "scope.include"], ["scope.max_depth", "politeness.embed_delay_ms"], ["politeness.robots", "politeness.nofollow"],
     ["scope.try_sitemap"], ["scope.www"], ["scope.skip_traps"], ["scope.embeds"], ["scope.linked_files"]],
-  "Scripts and signing in": [["render"], ["clicks", "posts"], ["session", "headers"], ["session.secret", "session.public"], ["verify_tls", "keep_alive"], ["cookies", "user_agent"]],
+  "Scripts and signing in": [["render", "ads"], ["clicks", "posts"], ["session", "headers"], ["session.secret", "session.public"], ["verify_tls", "keep_alive"], ["cookies", "user_agent"]],
   "Only what is new": [["only_new"], ["only_new.pages_s", "only_new.embeds_s"], ["dedup_against"]],
   "More limits": [["limits.max_bytes", "limits.max_seconds"], ["limits.max_pages_per_host", "limits.max_bytes_per_host"],
     ["limits.max_pages_per_domain", "limits.max_bytes_per_domain"], ["limits.max_linked_files"], ["limits.max_body_bytes", "limits.fetch_timeout_ms"],

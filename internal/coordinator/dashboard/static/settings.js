@@ -43,6 +43,7 @@ export const settings = Object.fromEntries([
 
   ["render", "Run pages’ scripts", choice({ auto: "Where that may find something", all: "On every page", off: "Never" }, { absent: "off" }),
     "A browser finds what they load, if the cluster has a renderer."],
+  ["ads", "Save advertising", choice({ sample: "Of the seeds and each site’s first three pages", all: "Of every page", none: "None" }, { absent: "all" })],
   ["clicks", "Click buttons and tabs", choice({ safe: "Those that show content", all: "All, which may change the site", none: "None" },
     { absent: "none", bold: ["all"], leave: "may_send_changes" })],
   ["posts", "Send scripts’ POSTs", choice({ reads: "Those that only read", all: "All, which may change the site", none: "None" },

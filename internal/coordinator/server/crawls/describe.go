@@ -62,6 +62,7 @@ func shownSpec(spec crawl.Spec) crawl.Spec {
 		spec.Seeds[i] = crawl.WithoutPassword(seed)
 	}
 	spec.Posts, spec.Clicks = cmp.Or(spec.Posts, crawl.PostsNone), cmp.Or(spec.Clicks, crawl.ClicksNone)
+	spec.Ads = cmp.Or(spec.Ads, crawl.AdsAll)
 	spec = spec.Redacted()
 	spec.Retry.Ways, spec.Retry.Referers, spec.Retry.Lead, spec.SessionOf = nil, nil, nil, ""
 	spec.Retry.Uncut, spec.Retry.Surveyed, spec.Retry.Listed, spec.Retry.Served = false, nil, 0, nil
