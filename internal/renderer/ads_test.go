@@ -19,7 +19,7 @@ func advertisedSite(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Access-Control-Allow-Origin", "*")
 	switch path := r.URL.Path; {
 	case path == "/tag.js":
-		io.WriteString(w, `fetch("//ad.doubleclick.net/call?" + location.pathname)`)
+		io.WriteString(w, `fetch("//ad.doubleclick.net/call?" + location.pathname + (location.host == "a.test" ? "" : "/own"))`)
 	case path == "/" || strings.HasPrefix(path, "/news/"):
 		fmt.Fprintf(w, `<!DOCTYPE html><p>%s<script src="//ad.doubleclick.net/tag.js"></script><img src="//ib.adnxs.com/banner?%[1]s"><img src="//cdn.test/photo?%[1]s">`, path)
 		for page := range advertisedPages - 1 {
@@ -82,7 +82,7 @@ func TestASiteThatIsOnTheListIsArchivedLikeAnyOther(t *testing.T) {
 	request := localtest.Hasty("http://ad.doubleclick.net/", "http://a.test/")
 	request.Ads = new(crawl.AdsNone)
 	web.Finished(t, request)
-	if got := web.take("GET"); countWith(got, "ad.doubleclick.net/news/") != advertisedPages-1 || countWith(got, "/call?") != advertisedPages {
+	if got := web.take("GET"); countWith(got, "ad.doubleclick.net/news/") != advertisedPages-1 || countWith(got, "/call?") != 2*advertisedPages {
 		t.Errorf("it asked for %q", got)
 	}
 }

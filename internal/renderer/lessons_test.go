@@ -58,7 +58,8 @@ func TestALinkThatARouterHasTakenIsNotPressedOnEveryPage(t *testing.T) {
 		})
 	})
 	web.Finished(t, localtest.Hasty("http://a.test/"))
-	if got := web.take("GET"); countWith(got, "_rsc=") != learntPages-1 || countWith(got, "/comments/") != learntPages {
+	const links, sections = learntPages - 1, 2 // The first pages of all sections run at once.
+	if got := web.take("GET"); countWith(got, "_rsc=") < links || countWith(got, "_rsc=") > sections*links || countWith(got, "/comments/") != learntPages {
 		t.Errorf("it asked for %q", got)
 	}
 }
