@@ -21,6 +21,9 @@ const maxSimilar = 2000
 func (r *request) standIn(ctx context.Context, wanted *index.Entry, at time.Time) (*collection.Capture, error) {
 	c, err := r.similar(ctx, wanted.ReplayURL(), at)
 	if err == errNotArchived && wanted.Method == "" {
+		c, err = r.otherHash(ctx, wanted.URL, at)
+	}
+	if err == errNotArchived && wanted.Method == "" {
 		return r.otherSize(ctx, wanted.URL, at)
 	}
 	return c, err
