@@ -53,11 +53,23 @@ An alias that is left is a stray, like an upload that lands late, and goes in th
 
 ## Wrong guesses
 - That the claim and the markers were the only fixed names. A new connection's proof also reads `cluster/none`, and every 2 s an upload waited for a read of `reserve/whole`.
+- That one budget suits polled objects. If the claim's disk also held its first copy, all open calls spent the budget on that copy, and none could afford the second. A simulation showed that, and it fits the two bad runs below.
+  Now a call pays once for all names of a polled object while the store answers others, and only one call in 10 s looks whether the own name is back.
 - That hedging a proof is harmless. A gateway that only accepts connections got 31 in place of at most 12. Further names now get one short connection each at a silent gateway.
 - A hedge that wins ends the slow try before `gateways.go` has blamed its gateway, so a gateway that hangs would have stayed in use. The overtaken try now blames it.
 
 ## Numbers
-`lab run starved-disk` repeats them.
+The stretch at p99 in `lab run starved-disk`, on a crowded machine, with up to three runs at once on three cores. The disks of most names differ from run to run, whatever the seed.
+
+| the starved disk holds | format 12 | the first version | now |
+|---|---|---|---|
+| none starves | | 0.59 | |
+| nothing in particular | 21.8 | 0.69 | |
+| `closed`; the epoch's `claim`; `reserve/whole` | | 0.66; 0.63; 0.65 | |
+| the cluster's claim | 21.4 | 0.65; **13.3**; 0.70; **6.3**; 0.74 | 0.69; 0.67 |
+| the same, with four runs at once on three cores, beside tests | | | 2.65; 1.39; 1.15; 1.57 |
+
+The last row misses the aim of 1.2. Lack of CPU is the likely cause, but that was not shown.
 
 ## Tests
 `internal/store/aliases_test.go` has a seeded race of a recorder and a closer, and a swap at each request of the claim's copying. `internal/faulttest/starveddisk_test.go` starves whole clusters.

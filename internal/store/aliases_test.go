@@ -374,3 +374,29 @@ func TestAFolderThatIsACopyOfABucketKnowsItsAliases(t *testing.T) {
 		t.Errorf("the deletion has left it: %v", err)
 	}
 }
+
+// Each of the calls hedges in vain at first. Together they must not use up what the next hedge needs.
+func TestManyUploadsGoOnWhileOneDiskHasTheClaimAndItsFirstCopies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bucket := storetest.New()
+		s := boundTo(t, bucket)
+		store.CopyClaim(t.Context(), s, always)
+		for range 200 {
+			put(t, s, "first", nil)
+		}
+		starve(bucket, false, "cluster/ours", "claims/ours/1a", "claims/ours/2b")
+		var calls sync.WaitGroup
+		var late atomic.Int32
+		for i := range 2000 {
+			time.Sleep(20 * time.Millisecond)
+			calls.Go(func() {
+				if began := time.Now(); store.Write(t.Context(), s, fmt.Sprint("data/", i), nil) != nil || time.Since(began) > 2*time.Second {
+					late.Add(1)
+				}
+			})
+		}
+		if calls.Wait(); late.Load() > 0 {
+			t.Errorf("%d uploads were late", late.Load())
+		}
+	})
+}

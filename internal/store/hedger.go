@@ -31,6 +31,7 @@ type hedger struct {
 
 	mu     sync.Mutex
 	usual  time.Duration
+	prompt time.Time // when a request was last answered promptly
 	budget budget
 }
 
@@ -48,6 +49,13 @@ func (h *hedger) patience() time.Duration {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return max(leastPatience, patienceFactor*h.usual)
+}
+
+// hasAnswered reports whether the store has lately answered any request promptly.
+func (h *hedger) hasAnswered() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return time.Since(h.prompt) < servedWithin
 }
 
 func (h *hedger) spend() bool {
@@ -68,6 +76,9 @@ func (h *hedger) noteAnswer(took time.Duration, wasHedge bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.usual += (min(max(took, 0), patience) - h.usual) / usualOver // The few that meet a bad disk must not count for much.
+	if took < patience {
+		h.prompt = time.Now()
+	}
 	if took < patience && wasHedge {
 		h.budget.earn(1)
 	} else if took < patience {
@@ -81,10 +92,26 @@ func (h *hedger) order(c contest) []string {
 		return c.names
 	}
 	d, _ := h.detours.Get(c.names[0]).(detour)
-	if i := slices.Index(c.names, d.name); i > 0 && time.Now().Before(d.until) {
-		return slices.Concat(c.names[i:i+1], c.names[:i], c.names[i+1:])
+	i := slices.Index(c.names, d.name)
+	if i <= 0 {
+		return c.names
 	}
-	return c.names
+	names := slices.Concat(c.names[i:i+1], c.names[:i], c.names[i+1:])
+	if time.Now().After(d.until) { // This call alone finds out whether the own name is back.
+		h.noteWinner(c, d.name)
+		names[0], names[1] = names[1], names[0]
+	}
+	return names
+}
+
+func (h *hedger) noteWinner(c contest, name string) {
+	h.detours.Put(c.names[0], detour{name, time.Now().Add(detourLasts)}, 0)
+}
+
+// hasDetour reports whether an alias has lately answered for a polled object. The store is then not slow as a whole.
+func (h *hedger) hasDetour(c contest) bool {
+	d, _ := h.detours.Get(c.names[0]).(detour)
+	return c.polled && d.name != c.names[0] && time.Now().Before(d.until)
 }
 
 // A contest is one request, which any of several names may answer.
@@ -136,16 +163,19 @@ func race[T any](ctx context.Context, h *hedger, c contest, f func(context.Conte
 	}
 	var none T
 	var failure error
+	var paid bool
 	for launch(false); running > 0; {
 		select {
 		case <-slow:
-			if bePatient(); h.spend() {
+			// All calls meet a polled object's bad disks at once. If each paid for each name, none might afford a good one.
+			if bePatient(); paid && c.polled && h.hasAnswered() || h.hasDetour(c) || h.spend() {
+				paid = true
 				launch(true)
 			}
 		case o := <-outcomes:
 			if running--; o.err == nil || c.settles(names[o.try], o.err) {
-				if winner = o.try; c.polled && h != nil && winner > 0 {
-					h.detours.Put(c.names[0], detour{names[winner], time.Now().Add(detourLasts)}, 0)
+				if winner = o.try; c.polled && h != nil && (winner > 0 || names[0] == c.names[0]) {
+					h.noteWinner(c, names[winner])
 				}
 				return o.value, o.err
 			}

@@ -11,4 +11,6 @@ Still wrong: If only one coordinator reaches the store, and it restarts, counts 
 
 **Fix.** Two were built and undone, since each could confirm an upload to a copy ([142](../142-a-restart-is-no-move.md)). Nothing but a fresh mark tells the store from an up-to-date copy of it.
 
+[Further ideas](../213-three-stops-that-stay.md) were found unsafe too.
+
 **Test.** `TestTheOnlyCoordinatorThatReachesTheStoreReliesOnItAfterARestart` in `internal/coordinator` is expected to fail.

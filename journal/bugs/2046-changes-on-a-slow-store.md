@@ -5,7 +5,7 @@ Still wrong: On a store that is slow or loses answers, changes take longer than 
 
 **Found by** `lab/promises` with the faults `store-slow` and `store-loses-answers`. Format 11 breaks the row too. An independent check found the two reads.
 
-**Cause.** The late changes were not traced. The reads are what the fixes for bugs 1973 and 1974 leave.
+**Cause.** By reading the code, a change is late because `Ledger.awaitConfirmed` begins its 4 s again whenever the backup makes progress. The reads are what the fixes for bugs 1973 and 1974 leave.
 
 **Fix.** None was attempted. A list could be read again until it shows no crawl whose counts may grow. But a steady stream of cancels would then keep every list waiting, also the operator's.
 
