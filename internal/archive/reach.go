@@ -37,7 +37,7 @@ func ReachOf(spec *crawl.Spec) *wire.Reach {
 }
 
 // mannerOf is a digest of the settings by which a crawl can get pages that another crawl of the same scope has missed.
-// Warnings advise to change them. It leaves out secrets, because a coordinator has those only encrypted.
+// Warnings advise to change them. It leaves out secrets, which users renew too often for that: see wire.BacklogEntry.refused.
 func mannerOf(spec *crawl.Spec) uint64 {
 	return digestOf(fmt.Sprintln(
 		spec.Politeness.Robots, spec.Politeness.Nofollow == crawl.RobotsIgnore, spec.Scope.SkipTraps,
@@ -101,7 +101,7 @@ func (c Coverage) Covers(depth uint32, later *wire.Reach, laterDepth uint32) boo
 		return false
 	case further <= 0:
 		return true
-	case depth > laterDepth && own.GetMaxDepth() > later.MaxDepth: // The backlog may have the page's links too deep for the later crawl.
+	case depth > laterDepth && c.GoesDeeperThan(later): // The backlog may have the page's links too deep for the later crawl.
 		return false
 	case c.tooDeep && own.GetMaxDepth()-int64(depth) < further:
 		return false
@@ -109,6 +109,11 @@ func (c Coverage) Covers(depth uint32, later *wire.Reach, laterDepth uint32) boo
 	narrower := slices.Index(kinds, own.GetKind()) < slices.Index(kinds, later.Kind) || own.GetKind() == crawl.ScopePrefix && otherSeeds
 	narrower = narrower || later.LinkedFiles && !own.GetLinkedFiles()
 	return !c.outside || !narrower && !lacksAny(own.GetInclude(), later.Include)
+}
+
+// GoesDeeperThan compares max_depth.
+func (c Coverage) GoesDeeperThan(later *wire.Reach) bool {
+	return c.reach.GetMaxDepth() > later.MaxDepth
 }
 
 // Precedes reports whether the crawl has taken up all that a later one would of the crawls before it.

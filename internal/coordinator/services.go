@@ -169,6 +169,9 @@ func (s ledgerService) LocateCollection(ctx context.Context, request *wire.Colle
 	}
 	if err == nil && request.Backlog {
 		manifest, err = ledger.Ask2(s.ledger, (*rules.Collections).LocateBacklog, request.Crawl)
+		if asker, gone := ledger.Ask2(s.ledger, (*rules.Crawls).Get, request.Crawl); err == nil && gone == nil {
+			manifest.Secrets = s.ledger.Cipher().Fingerprint(asker.Spec)
+		}
 	} else if err == nil {
 		manifest, err = s.ledger.LocateCollection(ctx, ledger.Latest.Synced(), c.Record, request.Damaged)
 	}

@@ -90,6 +90,32 @@ func TestLinksThatASeedsScriptWroteComeBackWhenTheRunThatSavedThemLeaves(t *test
 	}
 }
 
+func TestAShallowWatchKeepsItsPagesWhenADeeperCrawlIsDeleted(t *testing.T) {
+	t.Parallel()
+	for _, scripted := range []bool{false, true} {
+		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+			n.startRenderer()
+			const watch = onlyNew + `, "render": "all", "scope": {"max_depth": 1}`
+			o := n.open(outlet{listed: 2, scripted: scripted, special: map[string][2]string{}})
+			n.crawl(o, watch)
+			n.links(o, "/archive", "/year")
+			n.links(o, "/year", "/story/1", "/story/2", "/story/90")
+			var deep api.Crawl
+			n.call("POST /v1/crawls", fmt.Sprintf(`{"seeds": [%q], "collection": "news"}`, o.url("/archive")), &deep)
+			n.ended(deep)
+			n.edit(func() { o.articles = 2 })
+			n.crawl(o, watch)
+			n.crawl(o, watch)
+			n.wantAskedFor(o, "/story/1", false)
+			n.edit(func() { o.articles = 6 })
+			n.delete(deep)
+			n.crawl(o, watch)
+			n.wantAskedFor(o, "/story/90", false)
+			n.awaitCaptures(o.url("/story/1"), 1)
+		})
+	}
+}
+
 func TestLinksThatASeedsScriptWroteOutlastTheLossOfTheBacklog(t *testing.T) {
 	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {

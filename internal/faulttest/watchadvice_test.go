@@ -1,6 +1,7 @@
 package faulttest
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
@@ -40,6 +41,34 @@ func TestAWatchThatFollowsAWarningsAdviceGetsThePagesThatItHadMissed(t *testing.
 				n.wantAskedFor(o, "/hole", true)
 				n.crawl(o, onlyNew+", "+c.advice)
 				n.wantAskedFor(o, "/section", false)
+				n.wantAskedFor(o, "/hole", false)
+			})
+		})
+	}
+}
+
+func TestAWatchWithNewSecretsAsksOnlyForWhatTheOldOnesWereRefused(t *testing.T) {
+	t.Parallel()
+	for name, secrets := range map[string]string{
+		"header":  `, "headers": {"X-Key": "open-sesame-%d"}`,
+		"session": `, "session": {"cookies": [{"name": "sid", "value": "open-sesame-%d", "domain": ".news.test", "path": "/"}]}`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+				o := n.openWithSection(1)
+				n.links(o, "/story/1", "/hole", "/wall", "/gone")
+				n.links(o, "/hole")
+				n.edit(func() { o.broken = map[string]int{"/hole": 403, "/wall": 401, "/gone": 404} })
+				for range 14 {
+					n.crawl(o, onlyNew+fmt.Sprintf(secrets, 4711))
+				}
+				n.wantAskedFor(o, "/hole", false)
+				n.edit(func() { delete(o.broken, "/hole") })
+				n.crawl(o, onlyNew+fmt.Sprintf(secrets, 4712))
+				for path, asked := range map[string]bool{"/hole": true, "/wall": true, "/gone": false, "/section": false, "/story/1": false} {
+					n.wantAskedFor(o, path, asked)
+				}
+				n.crawl(o, onlyNew+fmt.Sprintf(secrets, 4713))
 				n.wantAskedFor(o, "/hole", false)
 			})
 		})

@@ -6,6 +6,7 @@ import (
 	"crypto/hkdf"
 	"crypto/sha256"
 	"encoding/base64"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"strings"
@@ -105,4 +106,16 @@ func (c Cipher) DecryptSpec(spec crawl.Spec) crawl.Spec {
 		spec.Headers, spec.Session, spec.Encrypted = secrets.Headers, secrets.Session, ""
 	}
 	return spec
+}
+
+// Fingerprint is the same for specs with the same headers and session, and zero for one with neither.
+// Without the cluster's secret, nobody can test a guess against it.
+func (c Cipher) Fingerprint(spec crawl.Spec) uint64 {
+	if !spec.HasSecrets() {
+		return 0
+	}
+	spec = c.DecryptSpec(spec)
+	text, _ := json.Marshal(specSecrets{spec.Headers, spec.Session})         // They came as JSON.
+	sum, _ := hkdf.Key(sha256.New, []byte(c.Secret), text, "fingerprint", 8) // It cannot fail for so short a key.
+	return binary.BigEndian.Uint64(sum) | 1
 }

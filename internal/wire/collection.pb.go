@@ -303,6 +303,7 @@ type BacklogEntry struct {
 	SavedAt       int64                  `protobuf:"varint,15,opt,name=saved_at,json=savedAt,proto3" json:"saved_at,omitempty"`       // when a crawl with other rules saved the link; zero if none has
 	DoubtedIn     string                 `protobuf:"bytes,16,opt,name=doubted_in,json=doubtedIn,proto3" json:"doubted_in,omitempty"`  // the last crawl whose capture of the URL may have another URL's content
 	TakenBack     bool                   `protobuf:"varint,17,opt,name=taken_back,json=takenBack,proto3" json:"taken_back,omitempty"` // it is listed only because a crawl that had saved it has left
+	Refused       uint64                 `protobuf:"fixed64,18,opt,name=refused,proto3" json:"refused,omitempty"`                     // the ledger.Cipher.Fingerprint of the secrets that the site last refused for it. A run with others tries it at once
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -454,6 +455,13 @@ func (x *BacklogEntry) GetTakenBack() bool {
 		return x.TakenBack
 	}
 	return false
+}
+
+func (x *BacklogEntry) GetRefused() uint64 {
+	if x != nil {
+		return x.Refused
+	}
+	return 0
 }
 
 // Member is an ended crawl as a collection has it.
@@ -970,6 +978,7 @@ type CollectionManifest struct {
 	Backlog       *Ref     `protobuf:"bytes,30,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	BacklogMark   string   `protobuf:"bytes,31,opt,name=backlog_mark,json=backlogMark,proto3" json:"backlog_mark,omitempty"` // as in Head
 	BacklogDue    []string `protobuf:"bytes,32,rep,name=backlog_due,json=backlogDue,proto3" json:"backlog_due,omitempty"`    // ended crawls that it does not have yet
+	Secrets       uint64   `protobuf:"fixed64,33,opt,name=secrets,proto3" json:"secrets,omitempty"`                          // of the crawl that asks, as in BacklogEntry.refused
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1037,6 +1046,13 @@ func (x *CollectionManifest) GetBacklogDue() []string {
 		return x.BacklogDue
 	}
 	return nil
+}
+
+func (x *CollectionManifest) GetSecrets() uint64 {
+	if x != nil {
+		return x.Secrets
+	}
+	return 0
 }
 
 type CollectionRequest struct {
@@ -1204,7 +1220,7 @@ const file_collection_proto_rawDesc = "" +
 	"\aleft_at\x18\x05 \x01(\x03R\x06leftAt\"2\n" +
 	"\x06Leaver\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x12\n" +
-	"\x04urls\x18\x02 \x01(\x03R\x04urls\"\xa0\x03\n" +
+	"\x04urls\x18\x02 \x01(\x03R\x04urls\"\xba\x03\n" +
 	"\fBacklogEntry\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x10\n" +
 	"\x03via\x18\x02 \x01(\tR\x03via\x12\x12\n" +
@@ -1225,7 +1241,8 @@ const file_collection_proto_rawDesc = "" +
 	"\n" +
 	"doubted_in\x18\x10 \x01(\tR\tdoubtedIn\x12\x1d\n" +
 	"\n" +
-	"taken_back\x18\x11 \x01(\bR\ttakenBack\"\xac\x02\n" +
+	"taken_back\x18\x11 \x01(\bR\ttakenBack\x12\x18\n" +
+	"\arefused\x18\x12 \x01(\x06R\arefused\"\xac\x02\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x12\n" +
 	"\x04urls\x18\x02 \x01(\x03R\x04urls\x12\x14\n" +
@@ -1279,14 +1296,15 @@ const file_collection_proto_rawDesc = "" +
 	"\x06struck\x18\a \x01(\fR\x06struck\x12\x1b\n" +
 	"\tstruck_at\x18\b \x01(\x03R\bstruckAt\x12/\n" +
 	"\x06totals\x18\t \x01(\v2\x17.fairshare.MemberTotalsR\x06totals\x12\x17\n" +
-	"\aby_time\x18\x14 \x01(\bR\x06byTime\"\xef\x01\n" +
+	"\aby_time\x18\x14 \x01(\bR\x06byTime\"\x89\x02\n" +
 	"\x12CollectionManifest\x122\n" +
 	"\x06tables\x18\x01 \x03(\v2\x1a.fairshare.CollectionTableR\x06tables\x127\n" +
 	"\vmemberships\x18\x02 \x03(\v2\x15.fairshare.MembershipR\vmemberships\x12(\n" +
 	"\abacklog\x18\x1e \x01(\v2\x0e.fairshare.RefR\abacklog\x12!\n" +
 	"\fbacklog_mark\x18\x1f \x01(\tR\vbacklogMark\x12\x1f\n" +
 	"\vbacklog_due\x18  \x03(\tR\n" +
-	"backlogDue\"\x89\x01\n" +
+	"backlogDue\x12\x18\n" +
+	"\asecrets\x18! \x01(\x06R\asecrets\"\x89\x01\n" +
 	"\x11CollectionRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -37,6 +38,8 @@ type Remains struct {
 	TookUp  bool         // it had only_new and saved a seed, so it has read the backlog
 	HasLeft bool         // a user has deleted or moved it, so the collection lacks what it has saved
 
+	Secrets uint64 // as in Entry.Refused
+
 	Index   *archive.View
 	Queued  []crawl.Entry // pending in its frontier
 	Aside   []crawl.Entry // links that it kept out of its frontier
@@ -62,6 +65,7 @@ type outcome struct {
 	failed        bool
 	missing, html bool // missing is an error such as 404, which gets only one more try
 	diverted      bool // it is a redirect that may change
+	refused       bool // another session or header may get the page
 	doubted       bool // the crawl has saved a response that may be another URL's
 }
 
@@ -154,19 +158,21 @@ func Merge(ctx context.Context, list List, r *Remains) (Merged, error) {
 	}
 	merged := Merged{List: append(next, end...)}
 	if len(end) > 0 {
-		merged.List, merged.Overflow = trim(merged.List, MaxURLs, MaxBytes, func(e *Entry) bool { return e.SavedAt != 0 || m.lists[e.Via] })
+		merged.List, merged.Overflow = trim(merged.List, MaxURLs, MaxBytes, func(e *Entry) bool { return e.SavedAt != 0 || isSpent(e) || m.lists[e.Via] })
 	}
 	merged.Overflow.Count += unlisted
 	return merged, m.err
 }
 
-// withUnlessSpent leaves out an entry that is nil, or whose tries are used up.
+// withUnlessSpent leaves out an entry that is nil, or whose tries are used up. One for which secrets were refused stays, and waits for other secrets.
 func withUnlessSpent(list List, e *Entry) List {
-	if e == nil || e.Failures > eagerTries+rareTries {
+	if e == nil || isSpent(e) && e.Refused == 0 {
 		return list
 	}
 	return list.With(e)
 }
+
+func isSpent(e *Entry) bool { return e.Failures > eagerTries+rareTries }
 
 // doneWith returns what stays of an entry that the crawl has saved, or has found in the collection. It is nil unless another watch waits for it.
 func (m *merger) doneWith(e *Entry) *Entry {
@@ -174,7 +180,7 @@ func (m *merger) doneWith(e *Entry) *Entry {
 	if len(others) == 0 {
 		return nil
 	}
-	e.Waiting, e.SavedAt, e.Failures, e.Rest = others, cmp.Or(e.SavedAt, m.Created.UnixNano()), 0, 0
+	e.Waiting, e.SavedAt, e.Failures, e.Rest, e.Refused = others, cmp.Or(e.SavedAt, m.Created.UnixNano()), 0, 0, 0
 	return e
 }
 
@@ -219,6 +225,7 @@ func (m *merger) readOutcomes() (unlisted int64) {
 		}
 		o := &outcome{way: crawl.Entry{Path: strings.Clone(e.Hops)}, failed: failed, missing: e.IsError() && !e.NeedsRetry(), html: e.IsHTML(), diverted: e.Worth() == index.Diverted}
 		if m.outcomes[key] = o; failed {
+			o.refused = o.diverted || e.Status == http.StatusUnauthorized || e.Status == http.StatusForbidden
 			o.doubted = e.Failure == string(crawl.FailInDoubt)
 			o.way = e.Way().InCharset(strings.Clone(e.Charset))
 			if o.way.Via = strings.Clone(e.Via); m.Retry != nil {
@@ -265,6 +272,9 @@ func (m *merger) failure(o *outcome) *Entry {
 		return nil
 	} else if o.doubted {
 		e.DoubtedIn = max(e.DoubtedIn, m.Crawl)
+	}
+	if e.Refused = 0; o.refused {
+		e.Refused = m.Secrets
 	}
 	switch {
 	case o.missing && e.Failures > 0:
@@ -322,7 +332,7 @@ func (m *merger) entry(way crawl.Entry) *Entry {
 	if len(crawls) > maxLacking {
 		crawls = slices.Delete(crawls, 1, 1+len(crawls)-maxLacking)
 	}
-	e.TakenBack = false
+	e.TakenBack, e.Refused = false, old.Refused
 	e.Failures, e.Rest, e.Crawls, e.Waiting, e.SavedAt, e.DoubtedIn = old.Failures, old.Rest, crawls, old.Waiting, 0, old.DoubtedIn
 	return m.waitingFor(e)
 }

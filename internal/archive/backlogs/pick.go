@@ -16,6 +16,7 @@ type Round struct {
 	// Reaches, unless it is nil, tells what the run's patterns and seed lists add to its Scope. The leader knows neither,
 	// so it counts no rests for entries that lie only there. Such an entry is due, and is the run's own once it has been tried.
 	Reaches    func(url string) bool
+	Secrets    uint64 // as in Entry.Refused
 	OnlyEmbeds bool
 	PerHost    int             // links
 	Taken      map[Key]bool    // by earlier rounds
@@ -30,10 +31,11 @@ type Pick struct {
 }
 
 func (r Round) isDue(e *Entry) bool {
-	if r.IsDoneWith(e) {
+	hasOtherSecrets := e.Refused != 0 && e.Refused != r.Secrets
+	if r.IsDoneWith(e) || isSpent(e) && !hasOtherSecrets {
 		return false
 	} else if r.Owns(e) {
-		return e.Rest == 0
+		return e.Rest == 0 || hasOtherSecrets
 	}
 	return r.Reaches != nil && liesIn(e, r.Reaches)
 }

@@ -138,6 +138,8 @@ func (k *Known) find(ctx context.Context, name string, since time.Time, embed bo
 		}
 		if !c.isGood(doubts) || c.Crawl <= k.after || c.IsImported() || c.Time.Before(since) || c.IsEmbed() != embed || c.Secret != k.spec.IsSignedIn() || embed && c.Deleted && !needs.Names(c.Crawl) {
 			return false, nil
+		} else if beyond, err := k.liesTooDeep(ctx, c); beyond || err != nil {
+			return false, err
 		}
 		return k.isSound(ctx, c)
 	}
@@ -205,19 +207,35 @@ func (k *Known) Covers(ctx context.Context, c *Capture, depth uint32) (bool, err
 }
 
 func (k *Known) covers(ctx context.Context, c *Capture, depth uint32) (bool, error) {
+	coverage, err := k.coverageOf(ctx, c)
+	return coverage != nil && coverage.Covers(crawl.DepthOf(c.Hops), k.reach, depth), err
+}
+
+// liesTooDeep reports whether a crawl that goes deeper has saved a page beyond this one's max_depth. Such a capture
+// spares no request. If its crawl left the collection, the backlog would list the page at a depth where no run takes it up.
+func (k *Known) liesTooDeep(ctx context.Context, c *Capture) (bool, error) {
+	if c.IsEmbed() || int64(crawl.DepthOf(c.Hops)) <= k.reach.MaxDepth {
+		return false, nil
+	}
+	coverage, err := k.coverageOf(ctx, c)
+	return coverage != nil && coverage.GoesDeeperThan(k.reach), err
+}
+
+// coverageOf returns nil if the capture's crawl is lost.
+func (k *Known) coverageOf(ctx context.Context, c *Capture) (*archive.Coverage, error) {
 	cache, key := k.reader.index.Cache(), coverageKey(strings.Clone(c.Crawl))
 	coverage, asked := cache.Get(key).(archive.Coverage)
 	if !asked {
 		m, err := k.reader.archives(c.Crawl)(ctx)
 		if code := status.Code(err); code == codes.NotFound || code == codes.DataLoss {
-			return false, nil
+			return nil, nil
 		} else if err != nil {
-			return false, err
+			return nil, err
 		}
 		coverage = m.Coverage()
 		cache.Put(key, coverage, int64(256+proto.Size(m.Reach)))
 	}
-	return coverage.Covers(crawl.DepthOf(c.Hops), k.reach, depth), nil
+	return &coverage, nil
 }
 
 type damageKey struct {

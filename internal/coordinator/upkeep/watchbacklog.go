@@ -217,6 +217,7 @@ func (k *backlogKeeper) add(ctx context.Context, list backlogs.List, c ledger.Cr
 	if c.Record.Created < leftAt { // What it has found in the collection may have left since.
 		remains.Settled = nil
 	}
+	remains.Secrets = k.cfg.Ledger.Cipher().Fingerprint(c.Spec)
 	remains.HasLeft = c.Kept != nil && !c.Kept.Pruned || c.Label != nil && c.Label.Collection != c.Record.Collection
 	if err := k.describe(ctx, remains, c); err != nil {
 		return backlogs.Merged{}, err

@@ -103,7 +103,9 @@ func (p *Pipeline) TakeUp(round *partition.BacklogRound) {
 }
 
 func (s *sifter) pick(round *partition.BacklogRound) (pick backlogs.Pick) {
-	list, _ := s.readBacklog(s.awaitBacklog(func(string) bool { return round.OnlyEmbeds })) // Only the first round waits.
+	located := s.awaitBacklog(func(string) bool { return round.OnlyEmbeds }) // Only the first round waits.
+	list, _ := s.readBacklog(located)
+	round.Secrets = located.GetSecrets()
 	defer s.memory.Charge(memory.Records, int64(len(list))).Release()
 	s.match(func(m crawl.Matcher, proceed func() bool) {
 		scope := s.terms.Scope.MatchingWith(m)
