@@ -261,7 +261,7 @@ func TestABacklogThatIsLostIsFoundAgainInTheRunsPages(t *testing.T) {
 			o, _ := n.leaveBacklog(30, cutShort)
 			n.crawl(o, cutShort)
 			time.Sleep(10 * time.Minute)
-			n.lose("collections/", ".backlog")
+			n.loseBacklogs()
 			if n.restart("w0"); firstToNotice == "another crawl" {
 				n.crawl(n.openWithSection(0), onlyNew)
 			}
@@ -278,7 +278,7 @@ func TestABacklogThatIsLostWhileARunGoesOnIsFoundAgain(t *testing.T) {
 		o, _ := n.leaveBacklog(300, cutShort)
 		c := n.submit(o, cutShort+`, "politeness": {"delay_ms": 5000}`)
 		n.await("it has begun its backlog", func() bool { n.call("GET /v1/crawls/"+c.ID, "", &c); return c.Progress.Saved > 4 })
-		n.lose("collections/", ".backlog")
+		n.loseBacklogs()
 		n.ended(c)
 		n.crawl(o, onlyNew+`, "politeness": {"delay_ms": 0}`)
 		n.wantWhole(o, 290, 300)
@@ -350,7 +350,7 @@ func TestLinksForWhichARunHasNoRoomReachTheBacklogLater(t *testing.T) {
 			n.Error("the backlog lacks links that found no room in the log")
 		}
 		time.Sleep(time.Minute)
-		n.lose("collections/", ".backlog")
+		n.loseBacklogs()
 		n.restart("w0")
 		var counts []int64
 		for range 6 {

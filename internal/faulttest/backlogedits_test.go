@@ -184,7 +184,7 @@ func TestALostBacklogIsFoundAgainInPrunedRuns(t *testing.T) {
 		front := func(html string) func() { return func() { o.special["/"] = [2]string{"text/html", html} } }
 		n.pruneRuns(o, cutShort, front("<a href=/section>more</a>"), front("Monday"), front("Tuesday"), front("Wednesday"))
 		time.Sleep(10 * time.Minute)
-		n.lose("collections/", ".backlog")
+		n.loseBacklogs()
 		n.restart("w0")
 		n.crawl(o, onlyNew+`, "politeness": {"delay_ms": 0}`)
 		n.wantAskedForStories(o, 50, 200)

@@ -5,17 +5,26 @@ package faulttest
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/coordinator/fixity"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func warnsOfBacklogGaps(c api.Crawl) bool {
 	return slices.ContainsFunc(c.Warnings, func(w api.Warning) bool { return w.Code == crawl.WarnBacklogGaps })
+}
+
+func (n *newsroom) loseBacklogs() {
+	n.lose("collections/", ".backlog")
+	n.lose("collections/", ".backlog-twin")
 }
 
 func TestARunWarnsOnceIfItsBacklogMayBeIncomplete(t *testing.T) {
@@ -33,7 +42,7 @@ func TestARunWarnsOnceIfItsBacklogMayBeIncomplete(t *testing.T) {
 				time.Sleep(10 * time.Minute)
 				switch event {
 				case "lost":
-					n.lose("collections/", ".backlog")
+					n.loseBacklogs()
 					n.restart("w0")
 				case "deleted":
 					n.delete(second)
@@ -118,20 +127,52 @@ func TestAShallowWatchKeepsItsPagesWhenADeeperCrawlIsDeleted(t *testing.T) {
 
 func TestLinksThatASeedsScriptWroteOutlastTheLossOfTheBacklog(t *testing.T) {
 	t.Parallel()
+	for _, from := range []string{"twin", "replica"} {
+		t.Run(from, func(t *testing.T) {
+			inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+				replica := storetest.New()
+				if from == "replica" {
+					n.fixity.Replica = &fixity.Replica{Store: replica, Name: "second"}
+					n.restart("c0")
+				}
+				n.startRenderer()
+				const watch = onlyNew + `, "render": "all"`
+				o := n.open(outlet{listed: 20, articles: 20, scripted: true})
+				if n.crawl(o, watch+`, "limits": {"max_pages": 14}`); n.timesAsked(o, "/story/20") > 0 {
+					n.Fatal("the run has left nothing")
+				}
+				time.Sleep(10 * time.Minute)
+				if n.lose("collections/", ".backlog"); from == "replica" {
+					n.lose("collections/", ".backlog-twin")
+				}
+				n.restart("w0")
+				n.edit(func() { o.listed, o.articles = 2, 22 })
+				if c := n.crawl(o, watch); from == "replica" { // The list is restored when this run is added to it.
+					n.crawl(o, watch)
+				} else if warnsOfBacklogGaps(c) {
+					n.Errorf("the run warns %+v", c.Warnings)
+				}
+				n.wantWhole(o, 1, 22)
+				n.await("no copy is left", func() bool {
+					time.Sleep(time.Minute)
+					return !slices.ContainsFunc(append(replica.Objects(), n.store.Objects()...), func(o store.Object) bool { return strings.Contains(o.Name, ".backlog") })
+				})
+			})
+		})
+	}
+}
+
+func TestLinksThatASeedsScriptWroteFollowTheirCrawlIntoACollection(t *testing.T) {
+	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		n.startRenderer()
-		const watch = onlyNew + `, "render": "all"`
 		o := n.open(outlet{listed: 20, articles: 20, scripted: true})
-		if n.crawl(o, watch+`, "limits": {"max_pages": 14}`); n.timesAsked(o, "/story/20") > 0 {
-			n.Fatal("the run has left nothing")
-		}
-		time.Sleep(10 * time.Minute)
-		n.lose("collections/", ".backlog")
-		n.restart("w0")
+		var c api.Crawl
+		n.call("POST /v1/crawls", fmt.Sprintf(`{"seeds": [%q], "render": "all", "limits": {"max_pages": 14}}`, o.url("/")), &c)
+		n.ended(c)
+		n.move(c, "news")
 		n.edit(func() { o.listed, o.articles = 2, 22 })
-		if c := n.crawl(o, watch); !warnsOfBacklogGaps(c) {
-			n.Errorf("the run warns %+v", c.Warnings)
-		}
+		n.crawl(o, onlyNew+`, "render": "all"`)
 		var breach error
 		if n.timesAsked(o, "/story/20") == 0 {
 			breach = fmt.Errorf("the run has not asked for %s", o.url("/story/20"))

@@ -57,7 +57,7 @@ func (l List) All() iter.Seq[*Entry] {
 	}
 }
 
-// Write stores a list as an object. An empty list needs none, and its Ref is nil.
+// Write stores a list as an object, and again as its twin. An empty list needs none, and its Ref is nil.
 func (l List) Write(ctx context.Context, s store.Store, name string) (*wire.Ref, error) {
 	if len(l) == 0 {
 		return nil, nil
@@ -67,7 +67,7 @@ func (l List) Write(ctx context.Context, s store.Store, name string) (*wire.Ref,
 		return nil, err
 	}
 	stored := encoder.EncodeAll(l, nil)
-	return &wire.Ref{Object: name, Length: int64(len(stored)), Crc: pack.Checksum(0, stored)}, store.Write(ctx, s, name, stored)
+	return &wire.Ref{Object: name, Length: int64(len(stored)), Crc: pack.Checksum(0, stored)}, writeTwice(ctx, s, name, stored)
 }
 
 // Read undoes Write.
@@ -75,7 +75,7 @@ func Read(ctx context.Context, s store.Store, ref *wire.Ref) (List, error) {
 	if ref == nil {
 		return nil, nil
 	}
-	stored, err := pack.Read(ctx, s, ref)
+	stored, err := readEither(ctx, s, ref)
 	if err != nil {
 		return nil, err
 	}

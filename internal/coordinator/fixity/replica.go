@@ -76,6 +76,7 @@ func (k *keeper) startReplicating(ctx context.Context) {
 	for name, step := range map[string]func(context.Context) error{
 		"copy to the replica": r.follow, "fill the replica": r.fill, "restore damaged objects": r.restore,
 		"copy ended crawls' records": r.mirrorRecords, "check ended crawls' records": r.checkRecords, "renew the replica's baton": r.owned.renew,
+		"copy backlogs": r.mirrorBacklogs,
 	} {
 		k.repeat(ctx, name, func(ctx context.Context) error {
 			if k.second() == nil {

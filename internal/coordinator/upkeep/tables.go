@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/archive/backlogs"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
@@ -20,7 +21,7 @@ import (
 )
 
 const (
-	tablesPrefix = "collections/" // + the collection's id/the leader's epoch-a random text
+	tablesPrefix = rules.CollectionsPrefix // + the collection's id/the leader's epoch-a random text
 	// All tables are listed soon after a term has begun or a merge has failed, and then now and again.
 	tableSweepAfter, tableSweepEvery = 2 * time.Minute, 6 * time.Hour
 )
@@ -85,7 +86,11 @@ func (k *tableKeeper) suspect(tables []*wire.CollectionTable) {
 // noteDroppedBacklogs finds those of deleted collections.
 func (k *tableKeeper) noteDroppedBacklogs() {
 	before := k.backlogs
-	k.backlogs = ledger.View(k.cfg.Ledger, (*rules.Collections).BacklogObjects)
+	k.backlogs = nil
+	for _, list := range ledger.View(k.cfg.Ledger, (*rules.Collections).BacklogLists) {
+		k.backlogs = append(k.backlogs, backlogs.Objects(list.Object)...)
+	}
+	slices.Sort(k.backlogs)
 	k.note(slices.DeleteFunc(before, func(object string) bool {
 		_, stays := slices.BinarySearch(k.backlogs, object)
 		return stays

@@ -156,7 +156,7 @@ func (k *backlogKeeper) update(ctx context.Context, due rules.DueBacklog, end ti
 		return k.cfg.Term.Update(ctx, func(s *rules.State, t *rules.Tx) { s.Collections.ChangeBacklog(t, *change) })
 	})
 	if replaced := due.Backlog.GetList(); err == nil && replaced != nil {
-		k.indexer.tables.note(replaced.Object)
+		k.indexer.tables.note(backlogs.Objects(replaced.Object)...)
 	}
 	return cmp.Or(err, ctx.Err())
 }
@@ -165,7 +165,7 @@ func (k *backlogKeeper) update(ctx context.Context, due rules.DueBacklog, end ti
 func (k *backlogKeeper) merge(ctx context.Context, change *rules.BacklogChange, object string, end time.Time, believesDamage bool) error {
 	reading, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	before, err := backlogs.Read(reading, k.cfg.Store, change.Backlog.GetList())
+	before, err := k.read(reading, change.Backlog.GetList())
 	if believesDamage && partition.Damaged(err) && k.cfg.CheckStore(ctx) == nil {
 		k.cfg.Log.Warn("a collection's backlog is lost, and its watches will search their earlier runs instead", "tenant", change.Collection.Tenant, "collection", change.Collection.Name, "error", err)
 		change.After.List = nil
@@ -204,6 +204,23 @@ func (k *backlogKeeper) merge(ctx context.Context, change *rules.BacklogChange, 
 		return err
 	}
 	return nil
+}
+
+// read restores a lost list from the replica. It reports no damage while a replica is away.
+func (k *backlogKeeper) read(ctx context.Context, ref *wire.Ref) (backlogs.List, error) {
+	list, lost := backlogs.Read(ctx, k.cfg.Store, ref)
+	if !partition.Damaged(lost) || k.cfg.Replica == nil {
+		return list, lost
+	}
+	replica, err := k.cfg.Replica(ctx)
+	if err != nil || replica == nil {
+		return nil, cmp.Or(err, lost)
+	}
+	if restored, err := backlogs.Mirror(ctx, k.cfg.Store, replica, ref); err != nil || !restored {
+		return nil, cmp.Or(err, lost)
+	}
+	k.cfg.Log.Warn("an object was damaged or missing, and has been restored", "object", ref.Object)
+	return backlogs.Read(ctx, k.cfg.Store, ref)
 }
 
 // add returns a backlog after one more crawl.

@@ -20,6 +20,9 @@ const noBacklog = "-"
 // maxLeavers bounds those of one backlog. A further crawl that leaves puts the backlog in doubt.
 const maxLeavers = 1024
 
+// CollectionsPrefix begins the names of all tables and backlogs.
+const CollectionsPrefix = "collections/"
+
 // BacklogObject returns the object that has a backlog which is named like a table.
 func BacklogObject(name string) string { return name + ".backlog" }
 
@@ -61,13 +64,12 @@ func backlogObjects(c *wire.CollectionRecord) (objects []string) {
 	return objects
 }
 
-// BacklogObjects returns those of all collections, in order.
-func (s *Collections) BacklogObjects() (objects []string) {
+// BacklogLists returns those of all collections.
+func (s *Collections) BacklogLists() (lists []*wire.Ref) {
 	for _, c := range s.byID {
-		objects = append(objects, backlogObjects(c)...)
+		lists = append(lists, c.Backlog.GetList(), c.SignedInBacklog.GetList())
 	}
-	slices.Sort(objects)
-	return objects
+	return slices.DeleteFunc(lists, func(list *wire.Ref) bool { return list == nil })
 }
 
 // hasBacklog reports whether a crawl's unsaved URLs go into a backlog when it ends.
