@@ -2,6 +2,7 @@ package partition
 
 import (
 	"strings"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -52,6 +53,27 @@ func TestASeedThatIsAddedAtMaxSecondsIsPending(t *testing.T) {
 		}
 		if pending() != pendingBefore+1 {
 			t.Errorf("%d URLs were pending without the seed, and %d are with it", pendingBefore, pending())
+		}
+	})
+}
+
+// The link waits to be read again as a seed, but the limit keeps it from being saved.
+func TestACrawlEndsAtItsLimitAfterAQueuedLinkHasBecomeASeed(t *testing.T) {
+	const last = "http://h0.test/last"
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, func(*crawl.Spec) {})
+		b.site = func(task *wire.Task) *wire.Result {
+			var urls []string
+			for i := range 300 {
+				urls = append(urls, fmt.Sprint("http://h0.test/", i))
+			}
+			return withStatus(200, linking(crawl.HopLink, append(urls, last)...))
+		}
+		b.stepUntil(func() bool { return b.head.Position.GetSaved() > 0 })
+		b.addSeeds(last)
+		b.change(func(s *crawl.Spec) { s.Limits.MaxSeconds = new(int64(0)) })
+		if b.stepUntil(b.hasEnded); b.archived()[last] != 0 {
+			t.Error("the limit has not stopped the seed")
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/partition/frontier"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -60,16 +61,5 @@ func (p *carryover) pending() int64 {
 // stoppedLinks counts what max_bytes or max_seconds keeps from being fetched: the links that are put off, but
 // for those that have since been saved as embeds, and the seeds that lie unread in lists. Added seeds are such a list.
 func (p *carryover) stoppedLinks() int64 {
-	return min(p.frontier.CountPutOff()+int64(len(p.redirects.last)), p.pending()) + unreadSeeds(p.lists, p.frontier.SeedsRead())
-}
-
-// maxSeedsReadAtLimit is how many seeds a crawl still reads once it has reached a limit, so that they are pending like its links.
-// More stay unread, or a long list would keep the crawl from ending.
-const maxSeedsReadAtLimit = 10_000
-
-func unreadSeeds(lists []*wire.SeedListRef, read int64) (n int64) {
-	for _, list := range lists {
-		n += min(max(list.First+list.Seeds-read, 0), cmp.Or(list.Distinct, list.Seeds))
-	}
-	return n
+	return min(p.frontier.CountPutOff()+int64(len(p.redirects.last)), p.pending()) + frontier.UnreadSeeds(p.lists, p.frontier.SeedsRead())
 }

@@ -111,7 +111,7 @@ func (p *budget) applyLimits(now time.Time) {
 	}
 	p.queue.window.terms = 0
 	clear(p.backlog.rounds.full)
-	p.frontier.SetLists(p.lists, p.limits.reached != "" && unreadSeeds(p.lists, p.frontier.SeedsRead()) > maxSeedsReadAtLimit)
+	p.frontier.SetLists(p.lists, p.limits.reached != "")
 	for _, h := range p.queue.hosts {
 		p.hosts.hostChanged(now, h)
 	}

@@ -9,6 +9,7 @@ package frontier
 // commit in the middle of a batch only has the next holder read that batch again.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -23,7 +24,7 @@ import (
 type lists struct {
 	refs       []*wire.SeedListRef
 	keepsScope bool  // it may have keys of the scope, although it has no lists
-	skip       bool  // the crawl wants no more seeds, for now
+	skip       bool  // the crawl has reached a limit, and wants no more links for now
 	embedsPass bool  // see HurryEmbeds
 	next       int64 // the crawl's number for the next seed to read
 }
@@ -37,10 +38,22 @@ func (l *lists) unread() *wire.SeedListRef {
 	for n > 0 && l.refs[n-1].First+l.refs[n-1].Seeds > l.next {
 		n--
 	}
-	if n == len(l.refs) || l.skip {
+	if n == len(l.refs) || l.skip && UnreadSeeds(l.refs, l.next) > maxSeedsReadAtLimit {
 		return nil
 	}
 	return l.refs[n]
+}
+
+// maxSeedsReadAtLimit is how many seeds a crawl still reads once it has reached a limit, so that they are pending like its links.
+// More stay unread, or a long list would keep the crawl from ending.
+const maxSeedsReadAtLimit = 10_000
+
+// UnreadSeeds counts those from the number next on.
+func UnreadSeeds(lists []*wire.SeedListRef, next int64) (n int64) {
+	for _, list := range lists {
+		n += min(max(list.First+list.Seeds-next, 0), cmp.Or(list.Distinct, list.Seeds))
+	}
+	return n
 }
 
 // SeedsRead returns the number of the next seed to read from the lists.
@@ -50,7 +63,7 @@ func (f *Frontier) SeedsRead() int64 {
 	return f.lists.next
 }
 
-// SetLists replaces the lists, and says whether to leave the rest of them unread, and what is put off unfetched.
+// SetLists replaces the lists, and says whether to leave what is put off unfetched, and a long rest of the lists unread.
 func (f *Frontier) SetLists(refs []*wire.SeedListRef, skip bool) {
 	f.locked(func() {
 		f.lists.refs, f.lists.skip = refs, skip
