@@ -10,8 +10,8 @@ import (
 )
 
 var (
-	// numberedTile has the column and the row of a tile of Deep Zoom or Zoomify.
-	numberedTile = regexp.MustCompile(`(?:_files/\d+/(\d+)_(\d+)|/TileGroup\d+/\d+-(\d+)-(\d+))\.[a-z]+(?:$|[?&])`)
+	// numberedTile has the level, the column and the row of a tile of Deep Zoom, or the column and the row of one of Zoomify.
+	numberedTile = regexp.MustCompile(`(?:_files/(\d\d?)/(\d+)_(\d+)|/TileGroup\d+/\d+-(\d+)-(\d+))\.[a-z]+(?:$|[?&])`)
 	iiifRegion   = regexp.MustCompile(`/(\d+),(\d+),(\d+),(\d+)/[^/]+/0/(?:default|native|color|gray)(?:$|[.?])`)
 )
 
@@ -23,7 +23,10 @@ const minTilePixels = 128
 func IsNameOfTile(url string) bool {
 	if strings.Contains(url, "_files/") || strings.Contains(url, "/TileGroup") {
 		if m := numberedTile.FindStringSubmatch(url); m != nil {
-			return strings.Trim(strings.Join(m[1:], ""), "0") != ""
+			level, _ := strconv.Atoi(m[1]) // The longer side of a level of Deep Zoom has at most 2^level pixels.
+			column, _ := strconv.Atoi(m[2])
+			row, _ := strconv.Atoi(m[3])
+			return strings.Trim(strings.Join(m[2:], ""), "0") != "" && max(column, row) <= (1<<min(level, 40)-1)/minTilePixels
 		}
 	}
 	if !strings.Contains(url, "/0/") {
