@@ -65,6 +65,7 @@ const (
 	Forbidden   Flag = 9  // robots.txt forbids the link, and it has another key. Only format 7 set this
 	NoSignOn    Flag = 40 // it answered its user with what may be an account, and so is neither a sign-on service nor a file
 	Repeated    Flag = 69 // it is only to show whether its redirect comes again, so its answer is not saved
+	OpenSite    Flag = 68 // its host has served pages to visitors of their own, so a 404 is no sign that it needs its seed's ids
 	Translation Flag = 43 // an hreflang has named it, in a crawl that is a single visitor
 	NoAction    Flag = 56 // its URL is named like an action, but its label is that of a record
 	Scout       Flag = 26 // it goes ahead of its host's other links: see package novelty

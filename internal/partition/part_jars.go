@@ -14,6 +14,7 @@ type jars struct {
 
 	cookies      cookies.Jar
 	innerCookies cookies.Jar
+	openHosts    map[uint64]bool // by digest: see noteIfOpen
 }
 
 // jarsNeeds is all that jars may use of the rest of the partition.

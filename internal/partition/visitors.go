@@ -6,6 +6,7 @@ package partition
 // If the site turns that visitor away, a new one first walks to the page: see pipeline/ownids.go.
 
 import (
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -84,6 +85,7 @@ func (p *jars) warnOfLackedSession(now time.Time, t *task, result *wire.Result) 
 	if !p.hasOwnVisitor(t) {
 		return
 	}
+	p.noteIfOpen(now, t, result)
 	details, isServed := t.item.Details, result.Status/100 == 2
 	inDoubt := isServed && p.mayLackSeedsState(now, t, result)
 	if wasTurnedAway(t) { // It is turned away still, or has been let in by an id that other pages get too.
@@ -93,6 +95,21 @@ func (p *jars) warnOfLackedSession(now time.Time, t *task, result *wire.Result) 
 	if inDoubt {
 		p.tally.warn(crawl.WarnCookiesForgotten, 1, t.item.URL)
 	}
+}
+
+// maxOpenHosts bounds those that a holder remembers. The next page that a host serves has it remembered again.
+const maxOpenHosts = 4096
+
+// noteIfOpen remembers a host that has served a page at once to a visitor without the seed's ids. See crawl.OpenSite.
+func (p *jars) noteIfOpen(now time.Time, t *task, result *wire.Result) {
+	key := digest(t.host.name)
+	if p.openHosts[key] || result.Status != http.StatusOK || wasTurnedAway(t) || crawl.IsNamedLikeAFile(t.item.URL) || len(p.lackedIDs(now, t)) == 0 {
+		return
+	}
+	if p.openHosts == nil || len(p.openHosts) == maxOpenHosts {
+		p.openHosts = map[uint64]bool{}
+	}
+	p.openHosts[key] = true
 }
 
 // mayLackSeedsState reports whether a seed's session is more than what any newcomer gets. That is likely if the seed's URL

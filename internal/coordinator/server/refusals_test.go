@@ -100,3 +100,29 @@ func TestWhatASiteKeepsFromNewcomersIsSaved(t *testing.T) {
 		})
 	}
 }
+
+func TestAMissingPageDoesNotGetTheSeedsIDAtASiteThatServesNewcomers(t *testing.T) {
+	t.Parallel()
+	var visitors, shared atomic.Int64
+	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "text/html")
+		if sent, err := r.Cookie("visit"); err != nil {
+			http.SetCookie(w, &http.Cookie{Name: "visit", Value: fmt.Sprint(r.Method, len(r.URL.Path), "x4711f00d", visitors.Add(1)), Path: "/"})
+		} else if strings.HasPrefix(sent.Value, "GET1x") {
+			shared.Add(1)
+		}
+		switch r.URL.Path {
+		case "/":
+			fmt.Fprint(w, "<html><a href=/inner>Inner</a>")
+		case "/inner":
+			fmt.Fprint(w, "<html><a href=/missing>Missing</a>")
+		default:
+			http.NotFound(w, r)
+		}
+	}))
+	t.Cleanup(site.Close)
+	done := localtest.StartWith(t, "*="+site.Listener.Addr().String()).Finished(t, localtest.Hasty("http://a.test/"))
+	if shared.Load() > 0 || done.Progress.Saved != 3 {
+		t.Errorf("%d requests had the seed's id, and %d URLs were saved", shared.Load(), done.Progress.Saved)
+	}
+}
