@@ -27,3 +27,5 @@ These kinds stay in [the limits](../docs/limits.md#cookies-and-signed-in-crawls)
 | the case "the seed's session" of `url_blocked` in `TestAUserWhoFollowsAWarningsAdviceGetsThePage` | The first crawl now gets the file, so that advice is gone. `TestWhatASiteKeepsFromNewcomersIsSaved` has the 403 |
 | `TestAPermanentRedirectIsARefusalOnlyIfItLeadsToTheFrontPage` | `TestAPermanentRedirectMayBeARefusalUnlessItKeepsThePagesPath` |
 | `TestLiftingAnExclusionWarnsOfTheQueuedLinksThatItHasCost` | Such links now return ([2035](bugs/2035-excluded-links-do-not-return.md)). `TestLiftingAnExclusionWarnsOfTheQueuedLinksThatAnEarlierFormatHasDropped` has the warning and its advice |
+
+An independent check: each old assertion stated a behaviour that has changed, and each successor asks for the pages themselves. The last request with the seed's id was too wide: see [2293](bugs/2293-dead-links-get-the-seeds-id.md).

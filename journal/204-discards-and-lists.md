@@ -16,3 +16,5 @@ A render's links mark their site as one that signs, as a page's links do. If a l
 ## Tests that were replaced
 - `TestADamagedImportThatIsDiscardedGoesBesideAnImportThatNeverHadItsOriginals` wanted the room back after one `--discard`, and was expected to fail. Its successor wants the files kept after the first, and erased after the second.
 - `TestAZIPInBzip2IsReadAndAnotherMethodIsExplained` took LZMA for the method that is refused. It now takes PPMd.
+
+An independent check: both successors are as strict. The first does accept a second call where the old test wanted one.

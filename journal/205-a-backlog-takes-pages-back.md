@@ -29,3 +29,5 @@ A watch that set `nofollow` to `ignore` still skipped the pages in front of the 
 
 ## Tests that were replaced
 `TestARunWarnsOnceIfItsBacklogMayBeIncomplete` now demands that a run does not warn after a deletion or a move out. The tests of `trim` compare entries by value, since it takes an encoded list.
+
+An independent check: the test still demands the warning after a loss and a move in. Its silence after a deletion hid [2291](bugs/2291-shallow-watch-loses-pages.md), which is mended.

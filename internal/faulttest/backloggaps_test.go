@@ -180,3 +180,22 @@ func TestLinksThatASeedsScriptWroteFollowTheirCrawlIntoACollection(t *testing.T)
 		knownbug.Shows(t, "2042", breach)
 	})
 }
+
+func TestAWatchDoesNotFetchWithdrawnPagesThatItNeverFound(t *testing.T) {
+	t.Parallel()
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		o := n.openWithSection(1)
+		n.crawl(o, onlyNew)
+		n.links(o, "/drafts", "/story/90")
+		var drafts api.Crawl
+		n.call("POST /v1/crawls", fmt.Sprintf(`{"seeds": [%q], "collection": "news"}`, o.url("/drafts")), &drafts)
+		n.ended(drafts)
+		n.delete(drafts)
+		n.crawl(o, onlyNew)
+		var breach error
+		if n.timesAsked(o, "/story/90") > 0 {
+			breach = fmt.Errorf("the run has asked for %s", o.url("/story/90"))
+		}
+		knownbug.Shows(t, "2294", breach)
+	})
+}

@@ -1,7 +1,7 @@
 # 2042. A watch can lose links when its backlog is incomplete
 
 Status: partly mended
-Still wrong: After a backlog is lost, or a crawl is moved in, a watch does not recover links that a seed's script wrote, or failures of pruned runs. The backlog has no replica. A crawl that is moved in is not searched if it is older than the watch's last run.
+Still wrong: After a crawl is moved in, a watch does not recover the pending links that a seed's script wrote in that crawl.
 
 **Found by** the work on backlogs, and an independent check of it.
 
@@ -11,4 +11,6 @@ Still wrong: After a backlog is lost, or a crawl is moved in, a watch does not r
 
 **Since then,** a backlog takes back the pages of a crawl that is deleted or moved out, and the next run does not warn: see [205](../205-a-backlog-takes-pages-back.md).
 
-**Test.** `TestLinksThatASeedsScriptWroteOutlastTheLossOfTheBacklog` in `internal/faulttest` is expected to fail. `TestARunWarnsOnceIfItsBacklogMayBeIncomplete` checks the warning. No test shows the loss of a pruned run's failures, or of an older crawl's links.
+A backlog now also has a twin in the store and a copy in the replica: see [238](../238-backlogs-copies-depths-and-secrets.md).
+
+**Test.** `TestLinksThatASeedsScriptWroteOutlastTheLossOfTheBacklog` in `internal/faulttest` checks the copies, and `TestARunWarnsOnceIfItsBacklogMayBeIncomplete` the warning. `TestLinksThatASeedsScriptWroteFollowTheirCrawlIntoACollection` is expected to fail.
