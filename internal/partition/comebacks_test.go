@@ -1,8 +1,8 @@
 package partition
 
 import (
-	"strings"
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
