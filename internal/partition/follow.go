@@ -126,9 +126,14 @@ func (p *intake) warnOfFolder(seed string, links crawl.Links) {
 	}
 }
 
-// seedAdded has the links brought back that lead into the scope's new part. In a scope of pages, that is only the seed itself.
+// seedAdded has the links brought back that lead into the scope's new part.
 func (p *intake) seedAdded() {
-	if p.spec.Scope.Kind != crawl.ScopePage && !p.spec.IsRetry() {
+	if seedsBringLinksBack(&p.spec) {
 		p.rereads.SeedAdded(p.renders.Len() > 0)
 	}
+}
+
+// seedsBringLinksBack reports whether a new seed can take in links that the crawl has left out. In a scope of pages, it takes in only itself.
+func seedsBringLinksBack(spec *crawl.Spec) bool {
+	return spec.Scope.Kind != crawl.ScopePage && !spec.IsRetry()
 }

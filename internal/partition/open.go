@@ -76,6 +76,7 @@ func (p *Partition) openFrontier(ctx context.Context, entries []*wire.LogEntry) 
 	cfg := frontier.Config{
 		Pool: p.cfg.Pool, Memory: p.cfg.Memory, CPU: p.cfg.CPU, Store: p.cfg.Store, NewName: p.cfg.NewName, Wake: p.cfg.Wake,
 		Scope: p.terms.Scope, Lists: p.lists, MindDepth: p.spec.Scope.MindsDepth(), Garbled: p.cfg.Garbled, Retry: p.spec.Retry,
+		KeepsOutside: seedsBringLinksBack(&p.spec),
 	}
 	if p.commitLog.log.position.GetSequence() > 0 {
 		if len(entries) == 0 {

@@ -263,6 +263,21 @@ func (b *bench) addSeeds(seeds ...string) {
 	b.lists = append(b.lists, &wire.SeedListRef{Id: id, First: int64(1000 * (len(b.lists) + 1)), Seeds: int64(len(seeds))})
 }
 
+func TestListedSeedsThatRedirectLeadToTheSameURLsInAnyOrderAndWhateverCrashes(t *testing.T) {
+	overSeeds(t, func(t *testing.T, seed uint64, random *rand.Rand) {
+		g, maxDepth := newTangle(random), 2+int(seed%3)
+		for _, n := range []int{10, 15} { // They share a host with the first seed.
+			g.seeds, g.text[tangleURL(n)] = append(g.seeds, tangleURL(n)), []edge{{tangleURL(20 + random.IntN(100)), crawl.HopRedirect}}
+			delete(g.scripts, tangleURL(n))
+		}
+		b := g.bench(t, func(s *crawl.Spec) { s.Seeds, s.Scope.MaxDepth = g.seeds[:1], &maxDepth })
+		b.addSeeds(g.seeds[1:]...)
+		b.takeOver()
+		g.crawlInAnyOrder(b, random, nil)
+		b.wantExactly(g.within(g.seeds, maxDepth))
+	})
+}
+
 func TestAScopeThatWidensSavesWhatItWouldHaveFromTheStart(t *testing.T) {
 	overSeeds(t, func(t *testing.T, seed uint64, random *rand.Rand) {
 		g := newTangle(random)

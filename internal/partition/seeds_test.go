@@ -148,8 +148,42 @@ func TestListedSeedsWarnOfLeadingNowhereAndOfTheirDepth(t *testing.T) {
 	}
 }
 
+// Each page links to a partner that is not listed. The last seed redirects to the first of those, after a change of holder.
+func TestARedirectedSeedOfAListHasNoPageReadAgain(t *testing.T) {
+	const seeds = 300
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, func(s *crawl.Spec) { s.Politeness.Robots, s.Politeness.DelayMS = crawl.RobotsIgnore, 0 })
+		b.addSeeds(append(numbered("http://s%d.test/", seeds), "http://old.test/")...)
+		b.takeOver()
+		moved := false
+		b.site = func(task *wire.Task) *wire.Result {
+			switch {
+			case strings.HasPrefix(task.Url, "http://s") && strings.HasSuffix(task.Url, "/"):
+				return b.inScope(task, crawl.HopLink, strings.Replace(task.Url, "http://", "http://partner-of-", 1)+"story")
+			case task.Url != "http://old.test/":
+				return &wire.Result{}
+			case !moved:
+				return &wire.Result{Outcome: wire.Outcome_UNSENT}
+			}
+			return b.inScope(task, crawl.HopRedirect, "http://partner-of-s1.test/")
+		}
+		for step := 0; b.ending == nil && step < 10_000; step++ {
+			time.Sleep(100 * time.Millisecond)
+			b.advance(100 * time.Millisecond)
+			b.visit()
+			if b.commit(); !moved && b.head.Position.GetSkips()[string(crawl.SkipScope)] == seeds {
+				moved = true
+				b.takeOver()
+			}
+		}
+		if got := b.archived(); b.ending == nil || len(got) != seeds+4 || got["http://partner-of-s1.test/story"] != 1 || b.readAgain > 0 {
+			t.Errorf("it has read %d pages again, and is at %v", b.readAgain, b.head.Position)
+		}
+	})
+}
+
 // No page links to the target of the last seed, so no page has to be read again.
-func TestARedirectedSeedOfALargeCrawlHasNoUnrelatedPageReadAgain(t *testing.T) {
+func TestARedirectedSeedOfACrawlWithoutAListHasNoUnrelatedPageReadAgain(t *testing.T) {
 	const seeds = 300
 	readAgain := func(lastRedirects bool) (pages int) {
 		synctest.Test(t, func(t *testing.T) {
@@ -184,5 +218,5 @@ func TestARedirectedSeedOfALargeCrawlHasNoUnrelatedPageReadAgain(t *testing.T) {
 	if pages := readAgain(true); pages >= seeds {
 		breach = fmt.Errorf("%d pages are read again", pages)
 	}
-	knownbug.Shows(t, "2049", breach)
+	knownbug.Shows(t, "2275", breach)
 }

@@ -67,6 +67,7 @@ func (f *Frontier) count(item *Item, n int64) {
 	if item.Again&NowAnEmbed != 0 {
 		f.ranks.embedded += n
 	}
+	f.outside.count(item, n)
 }
 
 // items counts all that are not done.

@@ -276,14 +276,15 @@ const (
 	fetchedApart          // see NoteFetched
 	foundAgain            // like toFollow, but in a page that has been read before
 	toReadAgain           // see ReadAgain
-	requeued              // see Requeue. The item's Reason is added to this. No reasons that hold together add up to one of the next two
+	requeued              // see Requeue. The item's Reason is added to this. No reasons that hold together add up to one of the next three
 
-	dropped linkKind = 128 // see Dropped
-	stopped linkKind = 129 // see Stop
+	dropped  linkKind = 128 // see Dropped
+	stopped  linkKind = 129 // see Stop
+	toRecall linkKind = 130 // see outside.go
 )
 
 func (k linkKind) isMark() bool     { return k == dropped || k == stopped }
-func (k linkKind) isRequeued() bool { return requeued < k && !k.isMark() }
+func (k linkKind) isRequeued() bool { return requeued < k && !k.isMark() && k != toRecall }
 
 // A link is one member of a block. Its URL is valid until the next.
 type link struct {

@@ -25,6 +25,7 @@ const (
 	spilledFlag = 1 << iota
 	lapsFlag    // it has the filed links, and may have shelves. None before format 8 has
 	alignedFlag // see keying.scattered
+	outsideFlag // it has the outside tree. None before format 13 has
 	allFlags    = 1<<iota - 1
 )
 
@@ -38,6 +39,7 @@ type delta struct {
 	done           []uint64 // young URLs that it held as pending
 	hosts          []*host  // edited
 	keptBlocks     int      // at the backlog's front, which it held
+	keptLinks      int      // of young.outside, which it held
 	droppedBlocks  int      // which it held, and are now sieved
 	readSeeds      bool     // from the lists
 	reviewBegun    bool     // see BeginSeedReview
@@ -101,6 +103,8 @@ type snapshot struct {
 	droppedBlocks int
 	blocks        []block
 	front         []hostFront
+	outside       outside
+	kept          []keptLink
 }
 
 // BeginCommit captures the state; the work of encoding it is left to Finish. The next
@@ -126,7 +130,7 @@ func (f *Frontier) BeginCommit(checkpoint bool) *PendingCommit {
 		c.upload = &object{name: f.cfg.NewName(), named: true}
 	}
 	c.Checkpoint = checkpoint || f.delta.needCheckpoint || c.upload != nil
-	c.front = f.takeFront(c.Checkpoint)
+	c.front, c.outside, c.kept = f.takeFront(c.Checkpoint), f.outside, f.young.outside.list
 	if c.Checkpoint {
 		c.trees, c.urls, c.sources = f.trees, slices.Clone(f.young.urls), slices.Clone(f.backlog.blocks)
 		c.records, c.passed = recordsToCommit(maps.Values(f.hosts), f.flushedEpoch), f.filed.passed
@@ -135,7 +139,7 @@ func (f *Frontier) BeginCommit(checkpoint bool) *PendingCommit {
 		}
 	} else {
 		c.urls, c.sources = slices.Clone(f.young.urls[f.delta.firstURL-f.young.first:]), slices.Clone(f.backlog.blocks[f.delta.keptBlocks:])
-		c.done, c.droppedBlocks = f.delta.done, f.delta.droppedBlocks
+		c.done, c.droppedBlocks, c.kept = f.delta.done, f.delta.droppedBlocks, c.kept[f.delta.keptLinks:]
 		c.records = recordsToCommit(slices.Values(f.delta.hosts), 0)
 	}
 	for _, b := range c.sources {
@@ -170,7 +174,7 @@ func (f *Frontier) resetDelta() {
 	for _, h := range f.delta.hosts {
 		h.uncommitted = false
 	}
-	f.delta = delta{firstURL: f.young.end(), keptBlocks: len(f.backlog.blocks)}
+	f.delta = delta{firstURL: f.young.end(), keptBlocks: len(f.backlog.blocks), keptLinks: len(f.young.outside.list)}
 }
 
 // nameObjects lists what the frontier and its jobs may still read, and lets go of the rest.
@@ -220,7 +224,7 @@ func (c *PendingCommit) Finish(ctx context.Context) ([]byte, error) {
 		c.f.cfg.Pool.cache.drop(c.f, o)
 	}
 	// A small crawl's commit must not queue behind the background work of large ones.
-	if c.upload == nil && len(c.urls)+len(c.records) < blockLinks {
+	if c.upload == nil && len(c.urls)+len(c.records)+len(c.kept) < blockLinks {
 		c.data = c.compress(c.encode(func() {}), func() {})
 		return c.data, nil
 	}
@@ -338,11 +342,11 @@ func (c *PendingCommit) encode(pace func()) []byte {
 	}
 	b = appendTally(appendFront(appendRanks(appendInt(b, c.SeedsRead), c.ranks), c.front), c.postponed)
 	b = appendInt(appendInt(appendInt(b, c.ranks.putOff), c.embeds), c.ranks.embedded)
-	return c.ranks.seeds.append(b)
+	return c.outside.append(c.ranks.seeds.append(b), c.kept)
 }
 
 func (c *PendingCommit) flags() int {
-	flags := lapsFlag
+	flags := lapsFlag | outsideFlag
 	if c.spilled {
 		flags |= spilledFlag
 	}

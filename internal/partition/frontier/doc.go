@@ -42,6 +42,7 @@
 // A crawl with lists of seeds is always spilled. Its sieve reads the lists first, and
 // keeps the scope that they define in the seen tree: see lists.go. A host's record also
 // says how much has been saved of it, and so stays after its last URL.
+// Until every seed has an outcome, it keeps the links that are out of scope in a further tree: see outside.go.
 //
 // A host that cannot be fetched for now can be postponed. It then leaves memory, and
 // its record says when the loader is to bring it back: see postpone.go.

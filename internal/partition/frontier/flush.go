@@ -43,8 +43,8 @@ func (f *Frontier) flush(j *job) error {
 		epoch, pending = f.epoch, f.items()
 		f.epoch++
 	})
-	b := j.newBuilder(len(urls)*112 + len(records)*16)
-	tables := [kinds][]table{seenTree: b.seen(urls), queueTree: b.queue(urls), hostsTree: b.hosts(records)}
+	b := j.newBuilder(len(urls)*112 + len(records)*16 + len(f.young.outside.list)*64)
+	tables := [kinds][]table{seenTree: b.seen(urls), queueTree: b.queue(urls), hostsTree: b.hosts(records), outsideTree: b.outside(f.young.outside.list)}
 	if err := b.upload(); err != nil {
 		return err
 	}

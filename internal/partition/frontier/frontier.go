@@ -33,7 +33,8 @@ type Config struct {
 	Retry crawl.Retry         // for the depths of seeds
 	Lists []*wire.SeedListRef // until SetLists
 
-	MindDepth bool // until the method of that name
+	MindDepth    bool // until the method of that name
+	KeepsOutside bool // Widen is to bring back the links that were out of scope. Only New reads it, and only if the scope is listed
 }
 
 // An Item is a URL that was taken from the queue.
@@ -45,6 +46,7 @@ type Item struct {
 	Again      Reason // zero if it is to be fetched
 	lane       laneID
 	embed      bool // it is among PendingEmbeds; set like takenBytes
+	seed       bool // it is among outside.seeds; likewise
 }
 
 func (i *Item) bytes() int64 {
@@ -146,6 +148,7 @@ type spill struct {
 	rescue  rescue
 	front   front
 	filed   filed
+	outside outside
 	targets []Target
 
 	background
@@ -168,6 +171,7 @@ type young struct {
 	urls      []youngURL
 	isFinal   []bool // for each of urls: see DoneForGood. It is not stored
 	seen      keySet
+	outside   keptLinks
 	itemBytes int64
 }
 
@@ -201,13 +205,15 @@ func (y *young) finish(number uint64) {
 	u.item = nil
 }
 
-func (y *young) end() uint64  { return y.first + uint64(len(y.urls)) }
-func (y *young) bytes() int64 { return int64(len(y.urls))*youngURLBytes + y.itemBytes }
+func (y *young) end() uint64 { return y.first + uint64(len(y.urls)) }
+func (y *young) bytes() int64 {
+	return int64(len(y.urls))*youngURLBytes + y.itemBytes + y.outside.bytes
+}
 
 // New returns an empty frontier.
 func New(cfg Config) *Frontier {
 	f := newFrontier(cfg, newKeying())
-	f.delta.needCheckpoint = true
+	f.delta.needCheckpoint, f.outside.keeps = true, cfg.KeepsOutside && f.lists.scoped()
 	f.afterChange()
 	return f
 }

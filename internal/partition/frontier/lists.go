@@ -86,17 +86,17 @@ func (f *Frontier) KeepScope() {
 	})
 }
 
-// Widen adds one more seed to the scope that the frontier keeps, but not to its queue.
+// Widen adds one more seed to the scope that the frontier keeps, but not to its queue. See outside.go for the links that it has refused so far.
 func (f *Frontier) Widen(url string) {
 	f.locked(func() {
-		f.addScopeKey(&f.backlog, url, f.budget)
+		f.addScopeKey(&f.backlog, url, byRedirect, f.budget)
 		f.siever.wake()
 	})
 }
 
-func (f *Frontier) addScopeKey(b *backlog, url string, limits budget) {
+func (f *Frontier) addScopeKey(b *backlog, url, via string, limits budget) {
 	if key := f.cfg.Scope.SeedKey(url); key != "" {
-		b.append(scopeKey, &crawl.Entry{URL: key}, nil, 1, limits)
+		b.append(scopeKey, &crawl.Entry{URL: key, Via: via}, nil, 1, limits)
 	}
 }
 
@@ -127,7 +127,7 @@ func (s *sieve) admitSeeds(j *job) error {
 				batch.append(toFollow, &seed, nil, 1, limits)
 			}
 			if widensScope {
-				s.addScopeKey(&batch, seed.URL, limits)
+				s.addScopeKey(&batch, seed.URL, "", limits)
 			}
 			if i%blockLinks == 0 {
 				j.pace()

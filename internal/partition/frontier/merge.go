@@ -111,6 +111,9 @@ func (f *Frontier) mergeStep(j *job, among []kind) (time.Duration, error) {
 		shelves bool
 	)
 	f.locked(func() {
+		if runs := len(f.trees[outsideTree]); runs > 0 && !f.outside.keeps && slices.Contains(among, outsideTree) {
+			f.trees, f.delta.needCheckpoint = f.trees.replace(outsideTree, 0, runs), true
+		}
 		queued, passed, j.reading = f.queued, f.filed.passed, f.trees
 		loose, shelves = f.dueForShelf(among)
 	})
@@ -210,7 +213,7 @@ func (m merge) mover(j *job, b *builder, inputs cursors) func(least *cursor) err
 		}
 	}
 	return func(c *cursor) error {
-		if b.table.records == 0 || c.key != b.table.last { // Only filed links repeat, and URLs that format 10 numbered twice.
+		if b.table.records == 0 || c.key != b.table.last { // Only filed and kept links repeat, and URLs that format 10 numbered twice.
 			b.add(c.key, c.value)
 		}
 		return c.next()

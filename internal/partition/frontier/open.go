@@ -52,7 +52,7 @@ func decode(ctx context.Context, cfg Config, checkpoint []byte, changes [][]byte
 	secret, flags := secret(d.fixed(len(secret{}))), d.upTo(allFlags)
 	f, spilled := newFrontier(cfg, keying{secret, flags&alignedFlag == 0}), flags&spilledFlag != 0
 	f.commits, f.young.first = uint64(d.count()), uint64(d.count())
-	f.readTrees(d, flags&lapsFlag != 0)
+	f.readTrees(d, flags&lapsFlag != 0, flags&outsideFlag != 0)
 	f.replay(d)
 	if d.bad {
 		return nil, false, fmt.Errorf("%w: malformed checkpoint", ErrDamaged)
@@ -120,10 +120,12 @@ func (l *objectList) readTables(d *decoder, withShelves bool) []table {
 	return tables
 }
 
-func (f *Frontier) readTrees(d *decoder, withLaps bool) {
+func (f *Frontier) readTrees(d *decoder, withLaps, withOutside bool) {
 	for k := range kinds {
 		if k.isFiled() && !withLaps {
 			return
+		} else if k == outsideTree && !withOutside {
+			break
 		}
 		merging := 0 // runs still to come that are inputs of a merge
 		for left := d.length(); left > 0 && !d.bad; left-- {
@@ -204,6 +206,9 @@ func (f *Frontier) replay(d *decoder) {
 	}
 	if len(d.rest) > 0 {
 		f.ranks.seeds = d.excludedSeeds()
+	}
+	if len(d.rest) > 0 {
+		f.outside = d.outside(&f.young.outside)
 	}
 	d.require(len(d.rest) == 0)
 }

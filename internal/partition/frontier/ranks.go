@@ -142,7 +142,7 @@ type admission struct {
 	late     *lateEmbed   // likewise
 	tooDeep  string       // the URL, if max_depth leaves it out
 	regained bool         // max_depth had left it out
-	widens   bool         // key is one of the scope
+	widens   *crawl.Entry // the key of the scope that key stands for, or nil
 }
 
 // decide returns what a link adds to the frontier, if anything. It needs no lock.
@@ -168,7 +168,7 @@ func (h *hasher) decide(l link, v verdict) (a admission, adds bool) {
 		}
 	case rank.IsMark(), v&covered != 0 && !asksMore:
 	case l.kind == scopeKey:
-		a.widens = true
+		a.widens = l.from
 	case l.kind == tooDeep:
 		a.tooDeep = string(l.URL)
 	case v&wasAdmitted == 0 && l.kind == fetchedApart:
@@ -207,7 +207,6 @@ func (f *Frontier) admitNow(l link) {
 // admit numbers and queues what a link adds. Only a URL that is to be fetched shares its number with its key.
 func (f *Frontier) admit(a admission) {
 	f.ranks.leftOut.note(a)
-	f.delta.widened = f.delta.widened || a.widens
 	if a.late != nil {
 		f.admitLateEmbed(a.late, a.key)
 		return
@@ -235,7 +234,7 @@ func (f *Frontier) number(k key, item *Item) {
 		f.young.add(youngURL{key: k})
 		return
 	}
-	item.number, item.lane = f.young.end(), laneOf(item)
+	item.number, item.lane, item.seed = f.young.end(), laneOf(item), item.IsSeed()
 	f.young.add(youngURL{key: k, item: item})
 	f.count(item, 1)
 	if item.countsAsEmbed() {

@@ -125,7 +125,10 @@ func (s *sieve) sift(j *job, batch []*block, fromBacklog bool) error {
 		return err
 	}
 	took := max(time.Since(began), time.Microsecond)
-	s.locked(func() { s.backlog.sievable = max(len(found.verdicts)*int(maxTrail)/int(took), 1) })
+	s.locked(func() {
+		s.backlog.sievable = max(len(found.verdicts)*int(maxTrail)/int(took), 1)
+		s.dropOutsideIfQuiet()
+	})
 	return nil
 }
 
@@ -167,6 +170,7 @@ func (s *sieve) nextBatch() []*block {
 	if blocks == len(s.backlog.blocks) {
 		s.backlog.awaited, s.backlog.hurried = false, false
 	}
+	s.outside.quiet = blocks == len(s.backlog.blocks) && s.outside.seeds == 0 && !s.lists.skip
 	s.scratchBytes = int64(links) * probeBytes
 	return slices.Clone(s.backlog.blocks[:blocks])
 }
@@ -205,7 +209,7 @@ func (s *sieve) check(j *job, batch []*block, checkScope bool, found *findings) 
 	probes, position := make([]probe, 0, links), int32(0)
 	for _, b := range batch {
 		err := s.visit(j, b, func(l link) {
-			if !l.kind.isRequeued() && s.fitToScope(&l, found.verdicts[position]) {
+			if !l.kind.isRequeued() && l.kind != toRecall && s.fitToScope(&l, found.verdicts[position]) {
 				probes = append(probes, probe{s.hasher.fingerprintOf(l), position, l.rank(), l.urgency()})
 			}
 			position++
@@ -278,19 +282,25 @@ func (f *findings) withinBatch(j *job, probes []probe) []probe {
 func (s *sieve) admitBatch(j *job, batch []*block, found *findings, fromBacklog bool) error {
 	var admissions []admission
 	var position int32
+	var recallBytes int64
+	s.locked(func() { recallBytes = s.budget.backlogBytes() / 8 })
 	for _, b := range batch {
 		admissions = admissions[:0]
 		var refused Refused
-		var all verdict
+		var kept []keptLink
+		var recalls []crawl.Entry
+		var leftOutside bool
 		var targets []Target
 		var deadEnds []string
 		err := s.visit(j, b, func(l link) {
-			if l.kind != tooDeep && l.from.MayLose(l.Link) {
-				all |= found.verdicts[position]
+			if found.verdicts[position]&outOfScope != 0 && l.from.MayLose(l.Link) {
+				kept, leftOutside = s.keep(kept, l), leftOutside || l.kind != tooDeep
 			}
 			isNew := false
 			switch v := found.verdicts[position]; {
 			case v&outOfReach != 0:
+			case l.kind == toRecall:
+				recalls = append(recalls, *l.from)
 			case l.kind.isRequeued():
 				admissions = append(admissions, admission{item: againItem(*l.from, Reason(l.kind-requeued))})
 			case l.kind == toReadAgain:
@@ -315,13 +325,21 @@ func (s *sieve) admitBatch(j *job, batch []*block, found *findings, fromBacklog 
 		if err != nil {
 			return err
 		}
+		recalled, err := s.recall(j, recalls, &recallBytes)
+		if err != nil {
+			return err
+		}
 		err = s.admitAll(j, admissions, func() {
+			for _, l := range kept {
+				s.young.outside.add(l)
+			}
+			s.bringBack(recalled)
 			if len(s.targets) < maxTargets {
 				s.targets = append(s.targets, targets...)
 			}
 			s.delta.refused.add(refused)
 			s.delta.deadEnds = append(s.delta.deadEnds, deadEnds...)
-			s.delta.leftOutside = s.delta.leftOutside || all&outOfScope != 0
+			s.delta.leftOutside = s.delta.leftOutside || leftOutside
 			if fromBacklog {
 				s.dropBlock()
 			}
@@ -338,7 +356,9 @@ func (s *sieve) admitAll(j *job, admissions []admission, passed func()) error {
 	var flush bool
 	s.locked(func() {
 		for _, a := range admissions {
-			s.admit(a)
+			if s.admit(a); a.widens != nil {
+				s.noteWidening(a.widens)
+			}
 		}
 		passed()
 		// A large frontier's batches admit several flushes' worth at a time, and each flush waits for the store.

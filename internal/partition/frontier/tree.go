@@ -11,16 +11,17 @@ const (
 	hostsTree
 	evenLapTree // see filed.go
 	oddLapTree
+	outsideTree // see outside.go
 	kinds
 )
 
 // Each of these groups has a merger of its own.
 var (
-	urlTrees   = []kind{seenTree, queueTree, hostsTree}
+	urlTrees   = []kind{seenTree, queueTree, hostsTree, outsideTree}
 	filedTrees = []kind{evenLapTree, oddLapTree}
 )
 
-func (k kind) isFiled() bool { return k >= evenLapTree }
+func (k kind) isFiled() bool { return k == evenLapTree || k == oddLapTree }
 
 // trees is everything that has been flushed. It is never modified: a flush or
 // a merge replaces it, so readers need no lock.

@@ -306,7 +306,7 @@ func (f *Frontier) take(h *host, id laneID) Item {
 	h.pass(item) // The record changes in form only, so this is not an edit.
 	f.countTaken(h, item)
 	taken := *item
-	taken.takenBytes, taken.embed = int32(item.bytes()), item.countsAsEmbed()
+	taken.takenBytes, taken.embed, taken.seed = int32(item.bytes()), item.countsAsEmbed(), item.IsSeed()
 	return taken
 }
 

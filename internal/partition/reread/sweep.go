@@ -2,6 +2,7 @@ package reread
 
 // A crawl does not keep the links that it leaves out, since they can outnumber its URLs many times. It only remembers
 // for which reasons it has left any out. If one of those is lifted, a sweep queues every page that had been saved by then.
+// The exception is a seed of a list that redirects: the frontier brings back the links to its target, and needs no sweep.
 
 import (
 	"math"
