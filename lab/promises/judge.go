@@ -183,6 +183,12 @@ func evaluate(h *History, strict bool) *judge {
 	return j
 }
 
+// mayBeUnconfirmed reports whether a request can be that of a crawl which was never confirmed: its site had
+// been submitted by then, in a call that got no definite answer.
+func (j *judge) mayBeUnconfirmed(site int, hit *Hit) bool {
+	return slices.ContainsFunc(j.Calls, func(c *Call) bool { return c.Op == "submit" && c.Site == site && c.T0 < hit.T0 && !c.definite() })
+}
+
 // judgeDisks looks at the giants on both sides of each fault that harmed the disks of a stopped ledger.
 func (j *judge) judgeDisks() {
 	for _, f := range j.Faults {
@@ -305,8 +311,11 @@ func (j *judge) gather() {
 			c.hits = append(c.hits, hit)
 		} else if p := j.Plans[site]; p != nil && p.Tenant != "changing" && hit.Crawl != "" && !unseen[hit.Crawl] {
 			unseen[hit.Crawl] = true
-			j.check(25, false, "crawl %s fetched %v, but no answer and no list ever had it", hit.Crawl, hit)
+			j.check(25, j.mayBeUnconfirmed(site, hit), "crawl %s fetched %v, but no answer and no list ever had it, and no submission was left unconfirmed", hit.Crawl, hit)
 		}
+	}
+	if len(unseen) > 0 {
+		j.figure("crawls that made requests, and that no answer had (the old figure of row 25, which allowed none): %d", len(unseen))
 	}
 	first := map[int]*life{}
 	for _, c := range j.lives {
