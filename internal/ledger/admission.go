@@ -96,14 +96,29 @@ type applicant struct {
 }
 
 func (l *Ledger) apply(ctx context.Context, consistency Consistency, call *Call, a *applicant) error {
+	a.ctx, a.call, a.verdict = ctx, call, make(chan error, 1)
+	if consistency.submitting && Ask(l, (*rules.Queue).HasRoomFor, a.tenant) {
+		if err := a.await(l.applicants); err == nil || errors.Is(err, ErrUnavailable) {
+			return err
+		}
+	}
 	// Crawls end without writing a key that admission depends on. So no condition
-	// would notice that a refusal rested on a stale count.
+	// would notice that a refusal, or a place in the queue, rested on a stale count.
 	if err := l.Sync(ctx, consistency); err != nil {
 		return err
 	}
-	a.ctx, a.call, a.verdict = ctx, call, make(chan error, 1)
+	err := a.await(l.applicants)
+	if errors.Is(err, ErrRefused) {
+		l.refused.Add(1)
+	}
+	return err
+}
+
+// await joins a line, and returns the verdict.
+func (a *applicant) await(line chan<- *applicant) error {
+	ctx := a.ctx
 	select {
-	case l.applicants <- a:
+	case line <- a:
 		select {
 		case err := <-a.verdict:
 			return err
@@ -218,11 +233,7 @@ func (l *Ledger) admit(ctx context.Context, waiting []*applicant, tries int) (re
 		return rest, batch
 	}
 	for _, a := range batch[:decided] {
-		verdict := cmp.Or(err, verdicts[a])
-		if errors.Is(verdict, ErrRefused) {
-			l.refused.Add(1)
-		}
-		a.verdict <- verdict
+		a.verdict <- cmp.Or(err, verdicts[a])
 	}
 	return slices.Concat(batch[decided:], rest), nil
 }

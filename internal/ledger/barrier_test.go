@@ -60,3 +60,55 @@ func TestCoordinatorThatIsCutOffStopsSayingThatThereIsNoNews(t *testing.T) {
 		}
 	})
 }
+
+func TestASubmissionWaitsForOneRoundAndItsWorkerForNone(t *testing.T) {
+	simulate(t, options{maxRunning: 10}, func(c *cluster) {
+		token := must(c.ledgers[0].CreateTenant(c.ctx, "library", &wire.TenantLimits{}))
+		w, l := c.join("w"), c.ledgers[2]
+		check(l.Sync(c.ctx, ledger.Latest))
+		synctest.Wait()
+		before := c.clients[2].Barriers()
+		caller := must(l.Authenticate(c.ctx, ledger.Submitting(), token))
+		call := ledger.NewCall(ledger.Request{Tenant: "library", Token: caller})
+		id := must(l.SubmitListed(c.ctx, ledger.Submitting(), call, "library", "", newSpec(), "", "")).ID
+		if reply := must(l.Watch(c.ctx, &wire.WatchRequest{Lease: w.id})); len(reply.Changed) != 1 || reply.Changed[0].Crawl != id {
+			t.Errorf("the worker is told %v", reply)
+		}
+		if n := c.clients[2].Barriers() - before; n > 0 {
+			t.Errorf("it took %d barriers", n)
+		}
+	})
+}
+
+func TestARevokedTokenStartsNothingAtACoordinatorThatLags(t *testing.T) {
+	simulate(t, options{maxRunning: 10}, func(c *cluster) {
+		token, l := must(c.ledgers[0].CreateTenant(c.ctx, "library", &wire.TenantLimits{})), c.ledgers[2]
+		check(l.Sync(c.ctx, ledger.Latest))
+		c.clients[2].SetFaults(ledgertest.Faults{WatchDelay: 500 * time.Millisecond})
+		must(c.ledgers[0].RotateToken(c.ctx, ledger.OwnWork, "library"))
+		caller, err := l.Authenticate(c.ctx, ledger.Submitting(), token)
+		if err != nil {
+			t.Fatalf("the coordinator does not lag: %v", err)
+		}
+		call := ledger.NewCall(ledger.Request{Tenant: "library", Token: caller})
+		if made, err := l.SubmitListed(c.ctx, ledger.Submitting(), call, "library", "", newSpec(), "", ""); !errors.Is(err, ledger.ErrCallerEnded) {
+			t.Errorf("the old token has made %q: %v", made.ID, err)
+		}
+		next := must(c.ledgers[0].RotateToken(c.ctx, ledger.OwnWork, "library"))
+		if _, err := l.Authenticate(c.ctx, ledger.Submitting(), next); err != nil {
+			t.Errorf("a token that the coordinator has yet to hear of: %v", err)
+		}
+	})
+}
+
+func TestASubmissionIsNotQueuedOnAStaleCount(t *testing.T) {
+	simulate(t, options{maxRunning: 1}, func(c *cluster) {
+		c.join("w")
+		first, l := must(c.ledgers[2].Submit(c.ctx, "operator", newSpec(), "")), c.ledgers[2]
+		c.clients[2].SetFaults(ledgertest.Faults{WatchDelay: 500 * time.Millisecond})
+		must(c.ledgers[0].Suspend(c.ctx, ledger.OwnWork, first.ID, ""))
+		if got := must(l.SubmitListed(c.ctx, ledger.Submitting(), ledger.OwnWork, "operator", "", newSpec(), "", "")).Record.State; got != string(crawl.Running) {
+			t.Errorf("the crawl is %s", got)
+		}
+	})
+}

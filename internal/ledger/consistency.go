@@ -10,8 +10,9 @@ import (
 // coordinator knows every write that was acknowledged before the round began. With each Consistency, a read shows every
 // write that was acknowledged before its request began. They differ in what that costs, and in how soon it answers.
 type Consistency struct {
-	poll    *kv.Poll // nil if each read has a barrier at once
-	unshown bool     // see OrUnshown
+	poll       *kv.Poll // nil if each read has a barrier at once
+	unshown    bool     // see OrUnshown
+	submitting bool     // see Submitting
 }
 
 // Latest has a barrier begin at once, for each read. It is the zero Consistency.
@@ -23,6 +24,12 @@ func Polling() Consistency { return Consistency{poll: new(kv.Poll)} }
 
 // Hurried is Polling for a request that others of its client wait for, one after another. It does not wait longer.
 func Hurried() Consistency { return Consistency{poll: &kv.Poll{Hurried: true}} }
+
+// Submitting is Latest for a request that submits a crawl, but lets the crawl's transaction stand for two barriers.
+// Authenticate accepts a token that this coordinator knows, since the transaction checks the token again.
+// So the caller must check the token itself before it gives any answer that no transaction has given.
+// Admission needs no barrier while it sees room.
+func Submitting() Consistency { return Consistency{submitting: true} }
 
 // Synced is for a caller who knows that a barrier has passed since its request began.
 // The first read with the result has no barrier. Any further ones are Polling.

@@ -40,7 +40,13 @@ func hashToken(token string) []byte {
 // Authenticate returns the valid token whose secret this is, or ErrNoToken.
 func (l *Ledger) Authenticate(ctx context.Context, consistency Consistency, secret string) (*wire.TokenRecord, error) {
 	hash := hashToken(secret)
-	token, err := Read(ctx, l, consistency, func(s *rules.State) (*wire.TokenRecord, error) { return s.Accounts.Authenticate(hash, time.Now()) })
+	find := func(s *rules.State) (*wire.TokenRecord, error) { return s.Accounts.Authenticate(hash, time.Now()) }
+	if consistency.submitting && l.mirror.CheckQuorum() == nil && l.mirror.IsAttached() {
+		if token, err := View2(l, find); err == nil {
+			return token, nil
+		}
+	}
+	token, err := Read(ctx, l, consistency, find)
 	if err == nil && consistency.poll != nil {
 		consistency.poll.SkipNextSync()
 	}

@@ -23,8 +23,9 @@ import (
 const (
 	// noNewsLife is for how long after a barrier Watch may say that there is no news.
 	noNewsLife = 250 * time.Millisecond
-	// startPatience is how long a new crawl waits for a backup that makes no progress.
-	startPatience = 400 * time.Millisecond
+	// newCrawlsLife is how long before a call of Watch a barrier may have begun, and still serve for crawls that are new.
+	// A worker's last call has ended with a barrier, or within noNewsLife of one.
+	newCrawlsLife = 2 * noNewsLife
 )
 
 // Renew creates or renews a lease, and records changes to it.
@@ -57,12 +58,12 @@ func (l *Ledger) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.W
 	if err := l.mirror.CheckQuorum(); err != nil {
 		return nil, err
 	}
-	timeout := time.NewTimer(timing.WatchWait)
+	began, timeout := time.Now(), time.NewTimer(timing.WatchWait)
 	defer timeout.Stop()
 	for {
 		noNews, changed := Ask2(l, (*rules.Workers).NoNews, request)
 		if noNews == nil {
-			return l.assignments(ctx, request)
+			return l.assignments(ctx, request, l.mirror.SyncedSince(began.Add(-newCrawlsLife)))
 		}
 		select {
 		case <-changed:
@@ -70,7 +71,7 @@ func (l *Ledger) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.W
 			if l.mirror.SyncedSince(time.Now().Add(-noNewsLife)) {
 				return noNews, nil
 			}
-			return l.assignments(ctx, request)
+			return l.assignments(ctx, request, false)
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
@@ -79,26 +80,20 @@ func (l *Ledger) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.W
 
 // assignments reads linearizably. A stale answer could hand a worker a crawl that it has just
 // finished, and a coordinator that is cut off would otherwise keep saying that there is no news.
-func (l *Ledger) assignments(ctx context.Context, request *wire.WatchRequest) (*wire.WatchReply, error) {
-	err := l.Sync(ctx, Latest)
-	if err != nil {
-		return nil, err
+// Crawls that are new need no barrier after a recent one: no worker has finished them, and the answer is as good as one that travels slowly.
+func (l *Ledger) assignments(ctx context.Context, request *wire.WatchRequest, recentBarrier bool) (_ *wire.WatchReply, err error) {
+	if !recentBarrier || !l.mirror.IsAttached() || !Ask(l, (*rules.Workers).HasOnlyNewCrawls, request) {
+		if err := l.Sync(ctx, Latest); err != nil {
+			return nil, err
+		}
 	}
 	reply, specs := View2(l, func(s *rules.State) (*wire.WatchReply, []crawl.Spec) {
 		return s.Workers.Assignments(request, time.Now())
 	})
-	l.holdBackNewCrawls(ctx, reply.Changed)
 	for i := 0; err == nil && i < len(specs); i++ {
 		reply.Changed[i].Spec, err = json.Marshal(l.cipher.DecryptSpec(specs[i]))
 	}
 	return reply, err
-}
-
-// holdBackNewCrawls waits until the store has the crawls that are about to start, so that no site gets a
-// request of a crawl which a restore would not know. A store that is slow or away holds them up only briefly.
-func (l *Ledger) holdBackNewCrawls(ctx context.Context, assignments []*wire.Assignment) {
-	creation, since := Ask2(l, (*rules.Backup).LastCreation, assignments)
-	l.backedUpBy(ctx, creation, since.Add(startPatience))
 }
 
 // Commit advances heads, each one if it passes its own checks, and renews the lease.

@@ -158,9 +158,10 @@ type Faults struct {
 
 // Client is one coordinator's kv.KV.
 type Client struct {
-	cluster *Cluster
-	group   atomic.Uint64
-	late    sync.WaitGroup
+	cluster  *Cluster
+	group    atomic.Uint64
+	barriers atomic.Int64
+	late     sync.WaitGroup
 
 	mu      sync.Mutex
 	random  *rand.Rand
@@ -280,6 +281,7 @@ func (c *Client) Attach(ctx context.Context) (uint64, error) {
 
 // Revision implements kv.KV.
 func (c *Client) Revision(ctx context.Context) (revision int64, err error) {
+	c.barriers.Add(1)
 	err = c.read(ctx, func(cluster *Cluster) { revision = cluster.revision })
 	return revision, err
 }
@@ -322,3 +324,6 @@ func (c *Client) Watch(ctx context.Context, after int64, deliver func([]kv.Entry
 		after = changes[len(changes)-1].Revision
 	}
 }
+
+// Barriers counts the calls of Revision.
+func (c *Client) Barriers() int64 { return c.barriers.Load() }

@@ -160,17 +160,6 @@ func (s *Backup) LastChangeOf(id string) Mark {
 	return Mark{s.record.GetGroup(), s.keys.stamps[keyCrawl+id].revision}
 }
 
-// LastCreation is LastChange for the records of those assigned crawls that have yet to commit. The revision is zero if there are none.
-func (s *Backup) LastCreation(assignments []*wire.Assignment) (change Mark, since time.Time) {
-	change.Group = s.record.GetGroup()
-	for _, a := range assignments {
-		if a.Run && a.Head.Position.GetSequence() == 0 {
-			change.Revision = max(change.Revision, s.keys.stamps[keyCrawl+a.Crawl].revision)
-		}
-	}
-	return change, s.since
-}
-
 // HasMark is false for any mark of an earlier group, since its revisions say nothing of this one's.
 func (s *Backup) HasMark(m Mark) bool {
 	return m.Group == s.record.GetGroup() && s.Has(m.Revision)

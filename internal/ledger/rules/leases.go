@@ -154,6 +154,17 @@ func (s *Workers) Assignments(request *wire.WatchRequest, now time.Time) (reply 
 	return reply, specs
 }
 
+// HasOnlyNewCrawls reports whether a worker's only news are crawls that it has not heard of, and that have had no other holder.
+func (s *Workers) HasOnlyNewCrawls(request *wire.WatchRequest) bool {
+	news, removed := s.differences(request)
+	for _, c := range news {
+		if request.Known[c.id] != nil || c.head.Token > 1 {
+			return false
+		}
+	}
+	return len(news) > 0 && len(removed) == 0 && s.backup.globalRevision(s.keys.revision) >= request.Revision
+}
+
 func (s *Workers) differences(request *wire.WatchRequest) (news []*crawlState, removed []string) {
 	var held map[string]*crawlState
 	if s.leases[request.Lease] != nil {

@@ -129,3 +129,9 @@ func (s *Queue) placesToTake() []string {
 func (s *Queue) RoomChanged() <-chan struct{} { return s.roomChanged.Next() }
 
 func (s *Queue) crawlInQueue(key string) *crawlState { return s.crawls.byID[key[32:]] }
+
+// HasRoomFor reports whether a tenant's next crawl would start at once, as far as the counts go.
+func (s *Queue) HasRoomFor(tenant string) bool {
+	hidden := s.crawls.hiddenStops()
+	return len(s.queues[""]) == 0 && s.maxRunning() > s.crawls.count("", crawl.Running)+hidden[""] && s.tenantRoom(tenant) > hidden[tenant]
+}

@@ -17,7 +17,7 @@ import (
 )
 
 func (s *Service) addCrawlRoutes(r *httpapi.Router) {
-	httpapi.Add(r, httpapi.Route{ID: "create-crawl", Method: http.MethodPost, Path: "/v1/crawls", Access: httpapi.Curator, Status: http.StatusCreated, Key: httpapi.KeptByHandler,
+	httpapi.Add(r, httpapi.Route{ID: "create-crawl", Method: http.MethodPost, Path: "/v1/crawls", Access: httpapi.Curator, Status: http.StatusCreated, Key: httpapi.KeptByHandler, Submits: true,
 		Summary: "Submit a crawl. It is durable when this returns",
 		Details: "If the tenant's min_delay_ms is above a default delay, that is the default."}, s.createCrawl)
 	httpapi.Add(r, httpapi.Route{ID: "list-crawls", Method: http.MethodGet, Path: "/v1/crawls", Access: httpapi.Reader,
@@ -64,15 +64,27 @@ type createCrawlInput struct {
 }
 
 func (s *Service) createCrawl(ctx context.Context, caller httpapi.Caller, in *createCrawlInput) (*httpapi.Created[api.Crawl], error) {
-	spec, err := s.specOf(ctx, caller, in.Body)
-	if err != nil {
-		return nil, err
+	submit := func() (api.Crawl, error) {
+		spec, err := s.specOf(ctx, caller, in.Body)
+		if err != nil {
+			return api.Crawl{}, cmp.Or(s.checkToken(ctx, caller), err)
+		}
+		return s.CreateCrawl(ctx, caller, spec, caller.Key)
 	}
-	if !caller.Operator { // Checking its token has brought this coordinator up to date, and doing so again would delay the start.
-		caller.Consistency = caller.Consistency.Synced()
+	c, err := submit()
+	// This coordinator is up to date now, but may have chosen the default delay before it knew the tenant's bounds.
+	if _, bounded := errors.AsType[*ledger.BoundError](err); bounded && in.Body.Politeness.DelayMS == nil && len(in.Body.Seeds) <= crawl.MaxInlineSeeds {
+		c, err = submit()
 	}
-	c, err := s.CreateCrawl(ctx, caller, spec, caller.Key)
 	return &httpapi.Created[api.Crawl]{Location: "/v1/crawls/" + c.ID, Body: c}, err
+}
+
+// checkToken must come before any answer to a submission that its transaction has not given: see ledger.Submitting.
+func (s *Service) checkToken(ctx context.Context, caller httpapi.Caller) error {
+	if caller.Token == nil {
+		return nil
+	}
+	return s.cfg.Ledger.Require(ctx, ledger.Latest, ledger.OwnWork, func(state *rules.State, t *rules.Tx) error { return state.Accounts.CheckCaller(t, caller.Token) })
 }
 
 // sessionOf returns nil for a request that has no session.
@@ -105,7 +117,11 @@ func (s *Service) specOf(ctx context.Context, caller httpapi.Caller, r api.Crawl
 	}
 	// Of the defaults, only the delays can lie beyond a tenant's bounds.
 	if r.Politeness.DelayMS == nil && !caller.Operator {
-		tenant, err := s.cfg.Accounts.Account(ctx, caller.Consistency.Synced(), caller.Tenant) // as in createCrawl
+		tenant, err := s.cfg.Accounts.Account(ctx, caller.Consistency.Synced(), caller.Tenant)
+		if err == nil && tenant.Record.Limits.GetMinDelayMs() > crawl.DefaultEmbedDelayMS {
+			// Admission would notice a bound that has just been raised, but not a bound that has been lowered.
+			tenant, err = s.cfg.Accounts.Account(ctx, ledger.Latest, caller.Tenant)
+		}
 		if err != nil {
 			return spec, err
 		}
@@ -125,6 +141,9 @@ func (s *Service) CreateCrawl(ctx context.Context, caller httpapi.Caller, spec c
 	})
 	if err == nil || httpapi.Status(err) == http.StatusServiceUnavailable {
 		return s.Answer(c, err)
+	}
+	if ended := s.checkToken(ctx, caller); ended != nil {
+		return api.Crawl{}, ended
 	}
 	// The crawl of a repeated key may have retired, or its spec may no longer pass, as when its base has been deleted.
 	if id := cmp.Or(c.ID, s.cfg.Ledger.CrawlOfKey(caller.Tenant, idempotencyKey)); id != "" {

@@ -103,6 +103,8 @@ func consistencyFor(r *http.Request, rt Route) ledger.Consistency {
 		return ledger.Hurried()
 	case r.Method == http.MethodGet:
 		return ledger.Polling()
+	case rt.Submits:
+		return ledger.Submitting()
 	}
 	return ledger.Latest
 }

@@ -28,6 +28,7 @@ type Route struct {
 	Work     Work
 	Key      KeyKeeper // for a change
 	InOutage OutageRule
+	Submits  bool // a crawl, so that its Caller.Consistency is ledger.Submitting
 
 	Upload  *huma.RequestBody         // if set, the handler reads such a body itself, and has its own time limits
 	Replies map[string]*huma.Response // for those that OpenAPI cannot derive
