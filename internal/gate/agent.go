@@ -71,7 +71,7 @@ func (a *Agent) Request(now time.Time, leaderEpoch int64) *wire.GateRequest {
 	at := a.lock(now)
 	defer a.mu.Unlock()
 	a.resend()
-	a.follow(leaderEpoch)
+	a.follow(at, leaderEpoch)
 	a.sequence++
 	a.retryAt, a.sentAt = never, at
 	a.inFlight = a.outbox.take(a.allowance)
@@ -102,7 +102,7 @@ func (a *Agent) Deliver(now time.Time, reply *wire.GateReply) {
 	switch {
 	case reply.Epoch > a.epoch:
 		a.resend()
-		a.follow(reply.Epoch)
+		a.follow(at, reply.Epoch)
 		a.notify()
 		return
 	case reply.Epoch < a.epoch || reply.Sequence != a.sequence || a.answered == a.sequence:
@@ -206,13 +206,18 @@ func (a *Agent) retell(e *entry) {
 
 // follow turns to a newer gate, which must hear of every entry. Exclusive grants and
 // tickets stay valid: that gate grants none of their hosts until it knows of them.
-func (a *Agent) follow(epoch int64) {
+// Provisional grants lapse, since that gate may have promised their hosts to others.
+func (a *Agent) follow(at instant, epoch int64) {
 	if epoch <= a.epoch {
 		return
 	}
 	a.epoch, a.complete, a.allowance = epoch, false, 0
 	for _, id := range slices.Sorted(maps.Keys(a.tables)) {
 		for _, e := range a.tables[id].sorted() {
+			if e.lapsesAt != 0 {
+				e.lapsesAt = at
+				e.settle(at)
+			}
 			a.retell(e)
 		}
 	}

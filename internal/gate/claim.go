@@ -292,7 +292,7 @@ func (g *Gate) afterLoss(c *claim) instant {
 func (g *Gate) order(c *claim) *wire.GateOrder {
 	h := c.host
 	o := &wire.GateOrder{
-		Table: c.table.id, Host: c.name, Lent: c.granted, Stop: c.stop, Cut: c.cut,
+		Table: c.table.id, Host: c.name, Lent: c.granted, Provisional: h.provisional, Stop: c.stop, Cut: c.cut,
 		FullRests: int64(max(g.fullRestsUntil(c)-g.now, 0)), Connections: int32(c.spread),
 		Hold: int64(max(h.retryAt()-g.now, 0)), Cap: g.cap(h).encode(), RobotsFailure: c.failure,
 	}

@@ -156,6 +156,11 @@ func (s *sim) hold(c *simCrawl, w *worker) {
 	h := &holding{sim: s, crawl: c, worker: w, onTurns: map[string]int{}, embedsOnTurns: map[string]int{}, crawlDelay: map[string]time.Duration{}}
 	h.table = w.agent.Open(c.name, c.token, c.Policy, func() { s.set(&h.alarm, 0, h.pump) })
 	h.table.SetOwner(c.owner)
+	if s.quickStarts && c.token == 1 {
+		h.table.Start(func(host string) {
+			s.after(s.between(0, 20*ms), func() { h.table.LookedUp(h.time(), host, s.sites[host].address) })
+		})
+	}
 	if c.pooled {
 		h.table.Pool()
 	}
@@ -229,7 +234,7 @@ func (h *holding) pump() {
 }
 
 func (h *holding) begin(turn *Turn) {
-	v := &visit{turn: turn, remote: h.chance(h.remote)}
+	v := &visit{turn: turn, remote: h.chance(h.remote) && !turn.Provisional}
 	h.visits = append(h.visits, v)
 	h.onTurns[turn.Host] += turn.Requests
 	if v.embeds = min(h.embedsWaiting(turn.Host), turn.Requests); turn.EmbedsOnly {
@@ -308,7 +313,7 @@ func (h *holding) answered(r *request) {
 
 func (h *holding) recall(v *visit) {
 	stop := func() {
-		if v.turn.Cut && v.open != nil && !h.stopped() {
+		if v.turn.Cut && !h.bug.keepRequests && v.open != nil && !h.stopped() {
 			v.open.cut, v.open.end, v.open, v.lastEnd = true, h.now, nil, h.time()
 			v.turn.Took(unknown, true)
 			h.crawl.cuts[v.turn.Host]++

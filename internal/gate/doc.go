@@ -46,6 +46,7 @@
 // When a lease ends, the gate assumes that every request which it could have had open ended
 // just then. A new leader's gate learns the claims again from the agents, and until it has
 // heard from one it grants no host that the last gate may have given to that one (inventory.go).
+// A crawl that is starting may use a host for half a second before the ledger lists it (provisional.go).
 //
 // Agents keep a claim until its rests are over, even for a closed table. So the only rests
 // that a new gate cannot learn are those of leases that have ended, and for these it assumes

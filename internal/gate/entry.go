@@ -40,11 +40,13 @@ type entry struct {
 	address      string        // of the host, once it is known and unless it is exempt
 	firstByte    time.Duration // of the latest answer, until it is reported
 	lookedUpAt   instant
+	lapsesAt     instant // unless zero, its grant is provisional
 	overloadedAt instant
 	pace         *pace     // nil unless the host has refused or forbidden the crawl's requests
 	embedded     *embedded // nil unless the host serves embeds to other sites
 
 	exclusive  bool
+	lookingUp  bool // it asks for nothing until it has its address: see Table.Start
 	located    bool // the gate counts the host at its address
 	idle       bool // it has neither URLs nor turns
 	gone       bool // the gate is to forget it, and then its table, unless that has a long rest to keep
@@ -112,7 +114,7 @@ func (e *entry) warm(at instant) bool { return max(e.ends.latest(), e.lookedUpAt
 
 // want is how many more tickets the entry could use.
 func (e *entry) want() int {
-	if e.away() {
+	if e.away() || e.lookingUp {
 		return 0
 	}
 	return max(min(e.nextURLs(), e.connections()-len(e.turns))-len(e.tickets()), 0)
@@ -129,7 +131,7 @@ func (e *entry) urgency() urgency {
 // gate what it needs to know.
 func (e *entry) settle(at instant) {
 	t := e.table
-	timer := e.expireFullRests(at)
+	timer := min(e.expireFullRests(at), e.expireProvisional(at))
 	e.keepPace(at)
 	timer = min(timer, e.expireTickets(at), e.expireTurns(at), e.reportOverstays(at), e.expire(at))
 	if e.retryAt > at {
@@ -248,6 +250,7 @@ func (e *entry) obey(at instant, o *wire.GateOrder) {
 		e.retryAt = max(e.retryAt, at+time.Duration(o.Hold))
 	}
 	e.hearNews(o)
+	e.hearProvisional(o)
 	e.exclusive = o.Lent
 	if e.exclusive {
 		e.shared, e.notBefore = nil, at+time.Duration(o.Wait)

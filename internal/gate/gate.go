@@ -22,20 +22,23 @@ type Gate struct {
 	Tenant func(crawl string) (name string, maxConnections int)
 	// FrozenUntil returns until when a crawl's last holder may have had requests open beyond its lease, or zero.
 	FrozenUntil func(crawl string) time.Time
+	// Barriers bound provisional grants. Without them there are none.
+	Barriers Barriers
 
 	epoch int64
 	clock clock
 	now   instant // of the call under way
 
-	sessions  map[string]*session
-	crawls    map[string][]*remoteTable // a crawl has more than one around a hand-over
-	losses    map[string]loss           // by crawl
-	groups    map[groupKey]*group
-	hosts     map[string]*host
-	addresses map[string]*address
-	widths    map[string]*width // of hosts and of addresses
-	policies  map[string]HostPolicy
-	inventory inventory
+	sessions    map[string]*session
+	crawls      map[string][]*remoteTable // a crawl has more than one around a hand-over
+	losses      map[string]loss           // by crawl
+	groups      map[groupKey]*group
+	hosts       map[string]*host
+	addresses   map[string]*address
+	widths      map[string]*width // of hosts and of addresses
+	policies    map[string]HostPolicy
+	inventory   inventory
+	provisional provisionalGrants
 
 	refusals    map[string]*refusals // by host
 	refused     map[string]int       // counts them, by who pays
@@ -98,6 +101,7 @@ type remoteTable struct {
 	expiry  place[remoteTable]
 
 	ignoresRobots bool
+	starting      bool    // see Table.Start
 	pooled        bool    // see Table.Pool
 	frozenUntil   instant // see Gate.FrozenUntil
 }
@@ -118,6 +122,7 @@ func New(now time.Time, epoch int64, leases []string, lastLeave time.Time) *Gate
 		policies: map[string]HostPolicy{}, notes: map[string]*wire.HostNote{}, unsavedWidths: map[*width]struct{}{},
 		refusals: map[string]*refusals{}, refused: map[string]int{}, noted: map[string]int{}, ownWidths: map[string]*queue[width]{},
 	}
+	g.provisional = provisionalGrants{gate: g, mentioned: map[uint32]struct{}{}, waits: map[*host]bool{}}
 	g.now = g.clock.instant(now)
 	if !lastLeave.IsZero() {
 		g.lastLoss = g.clock.instant(lastLeave)
@@ -208,7 +213,9 @@ func (g *Gate) HandleAll(now time.Time, requests []*wire.GateRequest) []*wire.Ga
 			replies[i].Sequence = req.Sequence
 		}
 	}
+	unlisted := len(g.inventory.unlisted)
 	g.settleTouched()
+	defer g.provisional.putBack(g.provisional.give(g.inventory.unlisted[unlisted:]))
 	for i, reply := range replies {
 		if s := g.sessions[requests[i].Lease]; reply.Sequence > 0 && reply.Sequence == s.sequence {
 			g.giveOrders(s, reply)
@@ -267,7 +274,11 @@ func (g *Gate) Tick(now time.Time) (next time.Time) {
 		g.touch(g.hostTimers.pop())
 	}
 	g.settleTouched()
-	return g.clock.time(min(g.refusalExpiries.next(), g.lostTables.next(), g.widthExpiries.next(), g.hostTimers.next(), g.addressTimers.next()))
+	inventoryAt := g.provisional.restedAt()
+	if inventoryAt <= g.now {
+		inventoryAt = never
+	}
+	return g.clock.time(min(inventoryAt, g.refusalExpiries.next(), g.lostTables.next(), g.widthExpiries.next(), g.hostTimers.next(), g.addressTimers.next()))
 }
 
 // NewOrders returns the leases that have been given orders since the last call, and have
@@ -349,7 +360,7 @@ func (g *Gate) hear(s *session, section *wire.GateTable) {
 		s.tables[t.id] = t
 		g.crawls[t.crawl] = append(g.crawls[t.crawl], t)
 	}
-	t.owner, t.ignoresRobots, t.pooled = section.Owner, section.IgnoresRobots, section.Pooled
+	t.owner, t.ignoresRobots, t.pooled, t.starting = section.Owner, section.IgnoresRobots, section.Pooled, section.Starting
 	weight, l := max(int(section.Weight), 1), newLimits(int(section.Connections), time.Duration(section.Delay), time.Duration(section.EmbedDelay))
 	for _, r := range section.Reports {
 		r.Want, r.Open, r.Overstays = max(r.Want, 0), max(r.Open, 0), max(r.Overstays, 0)

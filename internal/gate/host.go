@@ -37,10 +37,11 @@ type host struct {
 	wishes    *wishes   // nil unless the site has asked us to slow down
 	*location           // nil unless its address is known
 
-	stop    bool // the turns that are out must be recalled
-	reorder bool // those that may be using it need new orders
-	touched bool // it has changed, and has not been settled
-	ongoing bool // an earlier gate has dealt with a claim on it that has lasted since
+	stop        bool // the turns that are out must be recalled
+	reorder     bool // those that may be using it need new orders
+	provisional bool // its grant is, in the orders that are being given
+	touched     bool // it has changed, and has not been settled
+	ongoing     bool // an earlier gate has dealt with a claim on it that has lasted since
 
 	digest   uint32
 	claimant taker // includes the leases that claim it
@@ -88,7 +89,8 @@ func (g *Gate) limits(h *host) limits {
 // earliest is when the host may be used at all, as far as Retry-After and the requests of
 // lost leases go. The last can have been only to hosts in the inherited inventory.
 func (g *Gate) earliest(h *host, delay time.Duration) instant {
-	known, floor := h.retryAt(), g.cap(h).delay
+	floor := g.cap(h).delay
+	known := max(h.retryAt(), g.provisional.earliest(h, max(delay, floor)))
 	if !g.mayHaveLostRest(h) {
 		delay = 0
 	}

@@ -31,7 +31,7 @@ type InventoryChange struct {
 
 // The inventory lets a new leader start new crawls at once. A new gate cannot grant a host that a lease which it has not
 // heard from may be using. So each gate lists a host and its address in the ledger, with their taker, before it gives
-// the host out. The next gate holds back only the hosts whose taker it has not heard from.
+// the host out. The next gate holds back only the hosts whose taker it has not heard from. For the one exception, see provisional.go.
 //
 // This struct is the gate's account of what the ledger lists for its epoch. An epoch that
 // has written nothing counts as listing AnyHost.
@@ -145,6 +145,9 @@ func (g *Gate) stopAwaiting(s *session) {
 			delete(g.inventory.contested, t)
 		}
 	}
+	if g.unheard[anybody] == 0 {
+		g.provisional.allHeard()
+	}
 }
 
 // mayHaveLostRest reports whether a lease that ended unknown to this gate may have asked the host.
@@ -157,7 +160,7 @@ func (g *Gate) mayHaveLostRest(h *host) bool {
 func (g *Gate) InventoryDue() bool {
 	v := &g.inventory
 	if v.boundless {
-		return len(g.hosts)+len(g.addresses) <= maxInventory/2 && (g.unheard[anybody] == 0 || !v.inherits(AnyHost))
+		return len(g.hosts)+len(g.addresses) <= maxInventory/2 && (g.unheard[anybody] == 0 || !v.inherits(AnyHost)) && g.provisional.restedAt() <= g.now
 	}
 	return len(v.unlisted) > 0
 }
@@ -196,6 +199,7 @@ func (g *Gate) InventoryChange(now time.Time) (change InventoryChange, due bool)
 		v.listing = append(v.listing, pending)
 	}
 	v.unlisted = nil
+	g.provisional.noteWrite(change)
 	return change, true
 }
 
@@ -265,6 +269,7 @@ func (g *Gate) InventorySaved(now time.Time) {
 		g.touched = append(g.touched, l.host)
 	}
 	v.listing, v.boundless = nil, v.overflows
+	g.provisional.noteSaved()
 	if v.boundless {
 		for _, h := range g.hosts {
 			h.listed = anybody

@@ -40,7 +40,7 @@ func (s *sim) saveInventory(l *leader) {
 }
 
 // older reports whether a gate is of a release that knows nothing of inventories.
-func (s *sim) older(g *Gate) bool { return g.epoch%7 == 0 }
+func (s *sim) older(g *Gate) bool { return g.epoch%7 == 0 && !s.quickStarts }
 
 func (s *sim) inherit(g *Gate) {
 	if s.older(g) {

@@ -57,10 +57,16 @@ func (e *entry) reportOverstays(at instant) instant {
 func (e *entry) cut(at instant) {
 	if turns := e.overstaying(at); len(turns) > 0 {
 		turn := turns[len(turns)-1]
-		turn.cut, turn.recalled, turn.overdue = true, slices.Contains(e.table.recalled, turn), at
-		e.recall(turn)
+		turn.overdue = at
+		e.cutTurn(turn)
 		e.latency = blend(e.latency, at-turn.begin, 4) // What a claim may owe goes by its latency.
 	}
+}
+
+// cutTurn recalls a turn together with its open request, also if it has been recalled before.
+func (e *entry) cutTurn(turn *Turn) {
+	turn.cut, turn.recalled = true, slices.Contains(e.table.recalled, turn)
+	e.recall(turn)
 }
 
 // hearOverstays has one of a claim's turns cut, if turns that overstay keep another crawl waiting.

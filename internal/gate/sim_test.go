@@ -29,6 +29,7 @@ type simConfig struct {
 	seed     uint64
 	workers  int
 	oneWay   time.Duration // the longest that a message takes; default 1 ms
+	patience time.Duration // with a call; default callTimeout. If it is set, some replies take nearly as long
 	loss     float64       // of requests, replies and doorbells; as many requests are handled late
 	remote   float64       // the part of all turns that wait for a slot and hear late of a recall
 	late     time.Duration // the longest that any other turn takes to get its first request out
@@ -37,6 +38,7 @@ type simConfig struct {
 
 	mixed       bool // its storm has embeds: see mixedStorm
 	inventories bool // gates keep them, and inherit them
+	quickStarts bool // leaders pulse, and new crawls take provisional grants
 }
 
 // A bug breaks the protocol from outside, to show that the audit would notice.
@@ -44,6 +46,8 @@ type bug struct {
 	skipRelearning, forgetLastLeave, dropNotes bool
 
 	grantUnsaved, dropInherited, skipTerms, unfenced bool // of inventories
+
+	skipBarrier, skipWait, keepRequests, lateLapse, forgetMentions, listEarly bool // of provisional grants
 
 	request func(*wire.GateRequest)
 	reply   func(*wire.GateReply)
@@ -66,6 +70,7 @@ type sim struct {
 	// The ledger.
 	leases    []*worker
 	lastLeave time.Duration
+	lastPulse time.Duration
 	notes     map[string]*wire.HostNote
 
 	log    []*request
@@ -182,6 +187,9 @@ func (s *sim) call(w *worker) {
 		}
 		over, w.calling = true, false
 		if reply != nil {
+			if s.bug.lateLapse {
+				w.agent.sentAt = w.agent.clock.instant(s.timeAt(w))
+			}
 			w.agent.Deliver(s.timeAt(w), reply)
 			s.tickAgent(w)
 		}
@@ -189,7 +197,7 @@ func (s *sim) call(w *worker) {
 			s.call(w)
 		}
 	}
-	s.after(callTimeout, func() { finish(nil) })
+	s.after(cmp.Or(s.patience, callTimeout), func() { finish(nil) })
 	transit := s.transit()
 	if s.chance(s.loss) {
 		transit = s.between(0, 3*callTimeout)
@@ -198,13 +206,18 @@ func (s *sim) call(w *worker) {
 		if !s.connected(l, w) {
 			return
 		}
+		s.spoilProvisional(l.gate)
 		reply := l.gate.Handle(s.time(), req)
 		s.tickGate(l)
 		if s.bug.reply != nil {
 			s.bug.reply(reply)
 		}
 		if s.connected(l, w) {
-			s.after(s.transit(), func() { finish(reply) })
+			back := s.transit()
+			if s.patience > 0 && s.chance(0.2) {
+				back = s.between(0, s.patience)
+			}
+			s.after(back, func() { finish(reply) })
 		}
 	})
 }
@@ -256,6 +269,7 @@ func (s *sim) elect() {
 		g.Restore(s.time(), s.notes)
 	}
 	s.leaders = append(s.leaders, &leader{gate: g})
+	s.keepPulsing(s.leader())
 	s.tickGate(s.leader())
 }
 

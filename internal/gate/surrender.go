@@ -12,7 +12,7 @@ func (a *Agent) Surrender(now time.Time, leaderEpoch int64) {
 	at := a.lock(now)
 	defer a.mu.Unlock()
 	a.resend()
-	a.follow(leaderEpoch)
+	a.follow(at, leaderEpoch)
 	for _, id := range slices.Sorted(maps.Keys(a.tables)) {
 		for _, e := range a.tables[id].sorted() {
 			e.exclusive = false

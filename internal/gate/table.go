@@ -31,11 +31,12 @@ type Policy struct {
 
 // A Table holds one crawl's hosts, ordered by their next allowed request.
 type Table struct {
-	agent *Agent
-	id    int64
-	crawl string
-	token int64
-	wake  func()
+	agent  *Agent
+	id     int64
+	crawl  string
+	token  int64
+	wake   func()
+	lookUp func(host string) // see Start
 
 	owner  *wire.Owner
 	weight int
@@ -325,6 +326,7 @@ func (t *Table) entry(host string) *entry {
 		e = &entry{table: t, host: strings.Clone(host), cap: unlimited(), pace: t.paces[host]}
 		e.place.owner, e.timer.owner = e, e
 		t.entries[e.host] = e
+		e.lookUpFirst()
 	}
 	return e
 }
@@ -350,7 +352,7 @@ func (t *Table) encode() *wire.GateTable {
 	return &wire.GateTable{
 		Id: t.id, Crawl: t.crawl, Token: t.token, Owner: t.owner, Weight: int32(t.weight),
 		Connections: int32(t.limits.connections), Delay: int64(t.limits.atGate().delay), EmbedDelay: int64(t.limits.atGate().embedDelay),
-		IgnoresRobots: t.ignoresRobots, Pooled: t.pooled,
+		IgnoresRobots: t.ignoresRobots, Pooled: t.pooled, Starting: t.starting(),
 	}
 }
 

@@ -38,6 +38,8 @@ type Turn struct {
 	// Locate says that the host's address must be looked up first. Unless that is exempt from
 	// bounds, the turn must make no request, and pass the address to [Table.Located].
 	Locate bool
+	// Provisional says that the turn may have to be cut at very short notice, so it must not be lent to another worker.
+	Provisional bool
 	// Cut, once [Table.Recalled] has returned the turn, says that its open request must be cut short too.
 	Cut bool
 
@@ -100,7 +102,7 @@ func (e *entry) begin(at instant) *Turn {
 	}
 	l := e.limits()
 	turn := &Turn{
-		Host: e.host, Delay: l.delay, EmbedDelay: l.embedDelay, EmbedsOnly: e.embedsOnly(), Locate: !e.located,
+		Host: e.host, Delay: l.delay, EmbedDelay: l.embedDelay, EmbedsOnly: e.embedsOnly(), Locate: !e.located, Provisional: e.lapsesAt != 0,
 		entry: e, took: unknown, hadPage: true, rest: e.nextRest(l), begin: at, overdue: never, safeUntil: at + shortestStay,
 	}
 	length := exclusiveTurn

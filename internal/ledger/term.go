@@ -3,11 +3,13 @@ package ledger
 // This file is a leader's term, and the loops that it runs.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -37,7 +39,8 @@ type Term struct {
 	rules.Term
 	Ledger *Ledger
 
-	eventsAside sync.Map // by webhook: how many the last call of Events passed over
+	pulsed      atomic.Pointer[time.Time] // see LastPulse
+	eventsAside sync.Map                  // by webhook: how many the last call of Events passed over
 }
 
 // Lead begins a term, and ends whichever was before it. Workers are told to find the leader at address.
@@ -169,8 +172,10 @@ func (term *Term) adoptOrphans(ctx context.Context) error {
 func (term *Term) watchLeases(ctx context.Context) error {
 	var lastPulse, writableSince time.Time
 	for wait.Sleep(ctx, time.Until(lastPulse.Add(rules.PulseInterval))) {
+		began := time.Now()
 		err := term.updateIn(ctx, term.Ledger.renewals, func(s *rules.State, t *rules.Tx) { s.Workers.Pulse(t) })
 		if err == nil {
+			term.pulsed.Store(&began)
 			now := time.Now()
 			if now.Sub(lastPulse) > maxPulseGap && !failpoint.On("outage-as-silence") {
 				writableSince = now
@@ -187,6 +192,9 @@ func (term *Term) watchLeases(ctx context.Context) error {
 	}
 	return ctx.Err()
 }
+
+// LastPulse returns when the term's latest pulse that got through was begun, or the zero time. No other term had begun by then.
+func (term *Term) LastPulse() time.Time { return *cmp.Or(term.pulsed.Load(), new(time.Time)) }
 
 // actOnSilence does not read the clock, so a freeze or an outage in its middle is not held against anyone.
 func (term *Term) actOnSilence(ctx context.Context, from, to time.Time) error {

@@ -37,6 +37,9 @@ type Config struct {
 	ChargeRecords func(bytes int64)
 	HasMemory     func() bool
 
+	// LookUp, unless nil, finds the address of a host of a new crawl, and soon calls found with it, or with "". It must not block.
+	LookUp func(host string, found func(address string))
+
 	// Garbled, unless nil, is told when reads of one object have each brought other bytes.
 	Garbled func()
 

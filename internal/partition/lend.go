@@ -3,6 +3,7 @@ package partition
 import (
 	"time"
 
+	"github.com/harborlight/fairshare/internal/gate"
 	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -90,6 +91,11 @@ func (p *lender) lend(now time.Time, l *loan) (*wire.Visit, time.Time) {
 			return nil, next
 		}
 		h := p.hosts.host(now, turn.Host)
+		if turn.Provisional && l != p.local {
+			p.hosts.hostChanged(now, h)
+			p.table.End(now, turn, time.Time{})
+			return nil, now.Add(gate.LapseAfter)
+		}
 		p.queue.putOffProbe(now, h)
 		tasks := p.chooseTasks(now, h, turn, l == p.local, &failed)
 		if h.pageNext = turn.EmbedsOnly && len(tasks) == 0 && len(h.pages) > 0 && h.pages[0].isPage(); len(tasks) > 0 {

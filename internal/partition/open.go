@@ -68,6 +68,11 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 	p.table.SetEmbedDelay(clock(), p.spec.Politeness.EmbedDelay())
 	p.hosts.inheritLongRest(clock(), position.GetLastRequest())
 	p.table.SetOwner(p.owner)
+	if table := p.table; cfg.LookUp != nil && p.token == 1 {
+		table.Start(func(host string) {
+			cfg.LookUp(host, func(address string) { table.LookedUp(clock(), host, address) })
+		})
+	}
 	p.table.SetIgnoresRobots(!p.permits.obeysRobots())
 	return p, nil
 }

@@ -120,6 +120,7 @@ type GateTable struct {
 	Owner         *Owner                 `protobuf:"bytes,8,opt,name=owner,proto3" json:"owner,omitempty"`
 	IgnoresRobots bool                   `protobuf:"varint,9,opt,name=ignores_robots,json=ignoresRobots,proto3" json:"ignores_robots,omitempty"` // so it takes back any Crawl-delay that its crawl has read, under any holder
 	Pooled        bool                   `protobuf:"varint,11,opt,name=pooled,proto3" json:"pooled,omitempty"`                                   // it uses one connection, and asks for the others on behalf of its tenant's pooled tables
+	Starting      bool                   `protobuf:"varint,30,opt,name=starting,proto3" json:"starting,omitempty"`                               // its crawl is new, and can take provisional grants
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -227,6 +228,13 @@ func (x *GateTable) GetIgnoresRobots() bool {
 func (x *GateTable) GetPooled() bool {
 	if x != nil {
 		return x.Pooled
+	}
+	return false
+}
+
+func (x *GateTable) GetStarting() bool {
+	if x != nil {
+		return x.Starting
 	}
 	return false
 }
@@ -749,6 +757,7 @@ type GateOrder struct {
 	LongestTurn   int64                  `protobuf:"varint,16,opt,name=longest_turn,json=longestTurn,proto3" json:"longest_turn,omitempty"`      // unless 0, the most that a turn on these tickets should aim for
 	FullRests     int64                  `protobuf:"varint,18,opt,name=full_rests,json=fullRests,proto3" json:"full_rests,omitempty"`            // for how much longer the table must take no short rests
 	Connections   int32                  `protobuf:"varint,19,opt,name=connections,proto3" json:"connections,omitempty"`                         // unless 0, those that the table may use for embeds on account of its sites
+	Provisional   bool                   `protobuf:"varint,30,opt,name=provisional,proto3" json:"provisional,omitempty"`                         // the grant lapses, with its requests, unless a further order of this gate follows in time
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -900,6 +909,13 @@ func (x *GateOrder) GetConnections() int32 {
 		return x.Connections
 	}
 	return 0
+}
+
+func (x *GateOrder) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
 }
 
 // GateTicket allows one turn.
@@ -1119,7 +1135,7 @@ const file_gate_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x03R\bsequence\x12\x1a\n" +
 	"\banswered\x18\x04 \x01(\x03R\banswered\x12\x1a\n" +
 	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x12,\n" +
-	"\x06tables\x18\x06 \x03(\v2\x14.fairshare.GateTableR\x06tables\"\xd0\x02\n" +
+	"\x06tables\x18\x06 \x03(\v2\x14.fairshare.GateTableR\x06tables\"\xec\x02\n" +
 	"\tGateTable\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x14\n" +
 	"\x05crawl\x18\x02 \x01(\tR\x05crawl\x12\x14\n" +
@@ -1133,7 +1149,8 @@ const file_gate_proto_rawDesc = "" +
 	"\areports\x18\a \x03(\v2\x15.fairshare.GateReportR\areports\x12&\n" +
 	"\x05owner\x18\b \x01(\v2\x10.fairshare.OwnerR\x05owner\x12%\n" +
 	"\x0eignores_robots\x18\t \x01(\bR\rignoresRobots\x12\x16\n" +
-	"\x06pooled\x18\v \x01(\bR\x06pooled\"\xab\x06\n" +
+	"\x06pooled\x18\v \x01(\bR\x06pooled\x12\x1a\n" +
+	"\bstarting\x18\x1e \x01(\bR\bstarting\"\xab\x06\n" +
 	"\n" +
 	"GateReport\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
@@ -1184,7 +1201,7 @@ const file_gate_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x03R\bsequence\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12,\n" +
 	"\x06orders\x18\x04 \x03(\v2\x14.fairshare.GateOrderR\x06orders\x12\x1c\n" +
-	"\tallowance\x18\x05 \x01(\x05R\tallowance\"\xb3\x04\n" +
+	"\tallowance\x18\x05 \x01(\x05R\tallowance\"\xd5\x04\n" +
 	"\tGateOrder\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x03R\x05table\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x12\n" +
@@ -1204,7 +1221,8 @@ const file_gate_proto_rawDesc = "" +
 	"\flongest_turn\x18\x10 \x01(\x03R\vlongestTurn\x12\x1d\n" +
 	"\n" +
 	"full_rests\x18\x12 \x01(\x03R\tfullRests\x12 \n" +
-	"\vconnections\x18\x13 \x01(\x05R\vconnectionsJ\x04\b\x06\x10\aJ\x04\b\x0f\x10\x10\"J\n" +
+	"\vconnections\x18\x13 \x01(\x05R\vconnections\x12 \n" +
+	"\vprovisional\x18\x1e \x01(\bR\vprovisionalJ\x04\b\x06\x10\aJ\x04\b\x0f\x10\x10\"J\n" +
 	"\n" +
 	"GateTicket\x12\x12\n" +
 	"\x04wait\x18\x01 \x01(\x03R\x04wait\x12\x14\n" +

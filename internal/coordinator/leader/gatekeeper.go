@@ -68,6 +68,7 @@ func newGatekeeper(l *ledger.Ledger, term *ledger.Term, leases []*wire.LeaseReco
 	case ok && !starved: // Otherwise every host waits for every lease.
 		k.gate.InheritAcrossRestart(hosts)
 	}
+	k.gate.Barriers.Earlier = ledger.View(l, (*rules.Workers).LastPulse) // This term has yet to pulse.
 	k.gate.Doubt(ledger.View(l, (*rules.Workers).Reloaded))
 	k.updatePolicies()
 	k.updateNotBackedUp()
@@ -92,7 +93,7 @@ func (k *gatekeeper) serve() {
 	now := time.Now()
 	calls, requests := k.calls.take(now)
 	lag, allowance := k.calls.load()
-	k.gate.Lag = lag
+	k.gate.Lag, k.gate.Barriers.Own = lag, k.term.LastPulse()
 	for i, reply := range k.gate.HandleAll(now, requests) {
 		reply.Allowance = allowance
 		calls[i].reply <- reply
@@ -264,7 +265,7 @@ func (k *gatekeeper) keepNotes(ctx context.Context) error {
 	})
 }
 
-// keepInventory writes the gate's inventory, for which the first grant of each host waits.
+// keepInventory writes the gate's inventory, for which the first grant of each host waits unless it is provisional.
 func (k *gatekeeper) keepInventory(ctx context.Context) error {
 	for serial := 0; k.inventoryDue.Await(ctx, time.Time{}); serial++ {
 		k.mu.Lock()

@@ -68,6 +68,14 @@ func (s *Workers) Pulse(t *Tx) {
 	t.putBytes(keyPulse, kv.Census{Revision: s.keys.revision, Sum: s.keys.marks}.Encode())
 }
 
+// LastPulse returns a time by which every pulse that this coordinator knows of had begun, those of earlier epochs too.
+func (s *Workers) LastPulse() time.Time {
+	if s.pulsed.Before(s.reloaded) {
+		return s.reloaded
+	}
+	return s.pulsed
+}
+
 // hear notes a renewal. A worker that is late and yet comes back is probably short of CPU, and to end its lease would
 // add to the work. So it may be silent for three times as long as it lately was, which fades by half in 17 s.
 // That is counted in pulses, to leave out the time in which nobody could write.

@@ -154,11 +154,11 @@ func (s *Workers) Assignments(request *wire.WatchRequest, now time.Time) (reply 
 	return reply, specs
 }
 
-// HasOnlyNewCrawls reports whether a worker's only news are crawls that it has not heard of, and that have had no other holder.
+// HasOnlyNewCrawls reports whether a worker's only news are crawls that it has not heard of, and that have had no other holder and no commit.
 func (s *Workers) HasOnlyNewCrawls(request *wire.WatchRequest) bool {
 	news, removed := s.differences(request)
 	for _, c := range news {
-		if request.Known[c.id] != nil || c.head.Token > 1 {
+		if request.Known[c.id] != nil || c.head.Token > 1 || c.head.Position.GetSequence() > 0 {
 			return false
 		}
 	}

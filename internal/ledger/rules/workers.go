@@ -23,6 +23,7 @@ type Workers struct {
 	ended     map[string]endedLease
 	lastLeave time.Time // the latest of their times
 	reloaded  time.Time // see Reloaded
+	pulsed    time.Time // when this coordinator learned of the latest pulse
 
 	holdings map[string]*holding // by lease
 	orphans  map[string]bool
@@ -86,7 +87,10 @@ var workerKinds = []kind{
 		prefix: keyLeader, local: true, value: message[wire.LeaderRecord],
 		apply: func(s *State, c *change) { s.Workers.leader = as[wire.LeaderRecord](c) },
 	},
-	{prefix: keyPulse, local: true},
+	{
+		prefix: keyPulse, local: true,
+		apply: func(s *State, c *change) { s.Workers.pulsed = c.now },
+	},
 	{prefix: keyRenderers},
 }
 

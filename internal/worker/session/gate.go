@@ -2,11 +2,13 @@ package session
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/gate"
 	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 	"github.com/harborlight/fairshare/internal/wire/timing"
 )
@@ -54,11 +56,16 @@ func (g *gateLink) exchange() error {
 	if t.address == "" {
 		return errNoLeader // the agent is not asked for a request that cannot be sent
 	}
-	reply, err := askLeader(g.leader, t, rpc.LeaderClient.Gate, g.agent.Request(time.Now(), t.epoch))
-	if err == nil {
-		g.agent.Deliver(time.Now(), reply)
+	sent := time.Now()
+	reply, err := askLeader(g.leader, t, rpc.LeaderClient.Gate, g.agent.Request(sent, t.epoch))
+	if err != nil {
+		return err
 	}
-	return err
+	g.agent.Deliver(time.Now(), reply)
+	if slices.ContainsFunc(reply.Orders, (*wire.GateOrder).GetProvisional) { // By then, send may be stuck in its next call.
+		time.AfterFunc(time.Until(sent.Add(gate.LapseAfter)), func() { g.agent.Tick(time.Now()) })
+	}
+	return nil
 }
 
 // listen waits for the gate to have orders for this worker, and has send fetch them, until ctx ends.
