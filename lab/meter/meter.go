@@ -35,6 +35,7 @@ type Meter struct {
 	store   http.Handler
 	limiter *rate.Limiter
 	began   time.Time
+	latency atomic.Int64
 	starved atomic.Pointer[starvedDisk]
 
 	mu       sync.Mutex
@@ -85,6 +86,9 @@ func backend(u *url.URL) (http.Handler, error) {
 // URL is the --store for the cluster.
 func (m *Meter) URL() string { return m.url }
 
+// Delay makes each further request take so much longer.
+func (m *Meter) Delay(d time.Duration) { m.latency.Store(int64(d)) }
+
 // Lift ends the limit.
 func (m *Meter) Lift() { m.limiter.SetLimit(rate.Inf) }
 
@@ -113,7 +117,7 @@ func (m *Meter) serve(w http.ResponseWriter, r *http.Request) {
 		defer m.mu.Unlock()
 		m.requests = append(m.requests, request)
 	}()
-	time.Sleep(request.Wait)
+	time.Sleep(request.Wait + time.Duration(m.latency.Load()))
 	if disk := m.starved.Load(); disk == nil || disk.await(r) {
 		m.store.ServeHTTP(body, r)
 	}

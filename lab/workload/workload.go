@@ -64,9 +64,10 @@ type Cluster struct {
 
 // Store says what `lab run` puts between the cluster and its store. See package meter.
 type Store struct {
-	Metered   bool        `yaml:"metered"`    // count requests and bytes
-	PerSecond float64     `yaml:"per_second"` // and let only so many requests through
-	Starved   StarvedDisk `yaml:"starved"`
+	Metered   bool          `yaml:"metered"`    // count requests and bytes
+	PerSecond float64       `yaml:"per_second"` // and let only so many requests through
+	Starved   StarvedDisk   `yaml:"starved"`
+	Latency   time.Duration `yaml:"latency"` // is added to each request
 }
 
 // A StarvedDisk is one of a store's Disks that hardly answers between At and Until, nor do listings.
