@@ -136,3 +136,40 @@ func (j *judge) outage(from, to float64) (found bool) {
 	j.during(from, to, func(s spell, _ float64) { found = found || s.slots == 0 })
 	return found
 }
+
+// slowestRequest is the most seconds that the store takes for a request while it is slow.
+const slowestRequest = 2.0
+
+// restoreEnd returns when a start's clock begins, if the ledger is being restored at the time of its submission. Otherwise it returns zero.
+// Tokens then lie only in the store, so the clock waits for a listing and a read, from when most coordinators have been started.
+// Those take no time unless the checker has made the store slow.
+func (j *judge) restoreEnd(submitted float64) float64 {
+	changes := sortedBy(j.Changes, func(c *Change) float64 { return c.T })
+	isSlow := func(t float64) (slow bool) {
+		for _, c := range changes {
+			if c.Kind == "store" && c.T <= t {
+				slow = c.Mode == "slow"
+			}
+		}
+		return slow
+	}
+	for _, f := range j.Faults {
+		starts := slices.DeleteFunc(slices.Clone(changes), func(c *Change) bool {
+			return c.Kind != "start" || c.T < f.T0 || c.T > f.T1 || !slices.Contains(j.Setup.CoordinatorIPs, c.Node)
+		})
+		most := len(j.Setup.CoordinatorIPs)/2 + 1
+		if f.Name != "old-majority" && f.Name != "empty-disks" || len(starts) < most {
+			continue
+		}
+		end := starts[most-1].T
+		for range 2 {
+			if isSlow(end) {
+				end += slowestRequest
+			}
+		}
+		if f.T0 <= submitted && submitted < end {
+			return end
+		}
+	}
+	return 0
+}

@@ -15,8 +15,9 @@ const startWithin = 2.0 // seconds, from the first POST to the first request at 
 // A start is one submission's wait. If the crawl was suspended or cancelled first, it is the wait until then.
 type start struct {
 	*life
-	wait  float64
-	posts []*Call // by T0
+	wait    float64
+	posts   []*Call // by T0
+	excused float64 // what is left out of wait: see restoreEnd
 }
 
 func waits(starts []start) (list []float64) {
@@ -57,9 +58,12 @@ func (j *judge) story(s start) string {
 	if len(s.hits) > 0 {
 		answer += fmt.Sprintf(", first request from w%d", slices.Index(j.Setup.WorkerIPs, s.hits[0].From)+1)
 	}
+	if s.excused > 0 {
+		answer += fmt.Sprintf(", and %.2f s more in a restore", s.excused)
+	}
 	lines := []string{fmt.Sprintf("  %.2f s: %v, sent at %.2f; %s", s.wait, s.life, s.born, answer)}
 	for _, f := range sortedBy(j.Faults, func(f *Fault) float64 { return f.T0 }) {
-		if f.T0 < s.born+s.wait && f.T1 > s.born-10 {
+		if f.T0 < s.born+s.excused+s.wait && f.T1 > s.born-10 {
 			lines = append(lines, strings.TrimSuffix(fmt.Sprintf("        %s %s [%.2f, %.2f]: %s", map[bool]string{true: "during", false: "after "}[f.T1 > s.born], f.Name, f.T0, f.T1, f.What), ": "))
 		}
 	}
@@ -80,7 +84,7 @@ func (j *judge) judgeStarts(room, clear func(c *life, from, to float64, self int
 			made[c.Site] = c
 		}
 	}
-	var calm, stormy, excused []start
+	var calm, stormy, excused, inFull []start
 	var stretch []float64
 	var shared, full, ordered, lapses int
 	for _, site := range slices.Sorted(maps.Keys(posts)) {
@@ -95,7 +99,7 @@ func (j *judge) judgeStarts(room, clear func(c *life, from, to float64, self int
 		if i := slices.IndexFunc(c.writes["state"], func(w write) bool { return w.value != "active" }); i >= 0 {
 			stopped = c.writes["state"][i].T0
 		}
-		s, by, spans := start{c, min(first, stopped) - c.born, posts[site]}, min(first, c.born+startWithin), c.stretches("queued")
+		s, by, spans := start{life: c, wait: min(first, stopped) - c.born, posts: posts[site]}, min(first, c.born+startWithin), c.stretches("queued")
 		behindOthers := self == 0 || len(spans) > 0 && !room(c, spans[0][0], spans[0][1], 0)
 		switch {
 		case c.Shared != "":
@@ -113,6 +117,9 @@ func (j *judge) judgeStarts(room, clear func(c *life, from, to float64, self int
 				}
 			}
 			if !j.quiet(c.born, by) {
+				s.excused = min(max(j.restoreEnd(c.born)-c.born, 0), s.wait)
+				inFull = append(inFull, s)
+				s.wait -= s.excused
 				stormy = append(stormy, s)
 			} else if calm = append(calm, s); c.ThirdParty && self == 1 { // alone, its robots.txt and three pages, and the same at the third party, take about 4 s
 				stretch = append(stretch, (c.endedAt-c.born)/(4+2))
@@ -129,12 +136,13 @@ func (j *judge) judgeStarts(room, clear func(c *life, from, to float64, self int
 		j.check(8, p99 <= startWithin, "p99 is %.2f s without faults; the slowest is %v", p99, calm[0].life)
 	}
 	if len(stormy) > 0 {
-		j.figure("starts among faults, the old figure, with those that met no capacity (not judged): p99 %.2f s of %d", percentile(waits(slices.Concat(stormy, excused)), 0.99), len(stormy)+len(excused))
+		j.figure("starts among faults, the old figure, with those that met no capacity (not judged): p99 %.2f s of %d", percentile(waits(slices.Concat(inFull, excused)), 0.99), len(stormy)+len(excused))
 	}
 	if len(stormy) > 0 && len(j.Changes) > 0 {
 		p99, late := percentile(waits(stormy), 0.99), len(slices.DeleteFunc(waits(stormy), func(w float64) bool { return w <= startWithin }))
 		j.figure("starts among faults, when capacity existed: p50 %.3f s and p99 %.2f s of %d, and %d took over 2 s; %d were left out for want of capacity. The slowest:",
 			percentile(waits(stormy), 0.5), p99, len(stormy), late, len(excused))
+		j.figure("  the old figure, whose clocks ran during restores (not judged): p99 %.2f s", percentile(waits(inFull), 0.99))
 		for _, s := range stormy[:min(5, len(stormy))] {
 			j.figure("%s", j.story(s))
 		}

@@ -74,7 +74,7 @@ func (s *store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		sleep(rand.Float64())
 	case s.is("slow"):
-		sleep(2 * rand.Float64())
+		sleep(slowestRequest * rand.Float64())
 	case s.is("late-writes") && writes && unlucky:
 		sleep(2 + 10*rand.Float64())
 	case s.is("very-late-writes") && writes && unlucky: // the documents reckon with a network that delivers a minute late
