@@ -282,10 +282,17 @@ func doctorAll(path string, only *regexp.Regexp) (int, error) {
 			return noVerdict, err
 		}
 		strict := i >= len(forgeries)
-		before := evaluate(h, strict)
+		judged := func() *judge {
+			j := evaluate(h, strict)
+			if strict { // as if all the seeds of a pool were alike
+				j.checkPooled(j.stormyStarts)
+			}
+			return j
+		}
+		before := judged()
 		if !f.forge(before) {
 			fmt.Printf("%2d nothing to forge  %s\n", f.promise, f.name)
-		} else if after := evaluate(h, strict); len(after.breaches[f.promise]) > len(before.breaches[f.promise]) {
+		} else if after := judged(); len(after.breaches[f.promise]) > len(before.breaches[f.promise]) {
 			fmt.Printf("%2d caught            %s\n", f.promise, f.name)
 		} else {
 			fmt.Printf("%2d MISSED            %s\n", f.promise, f.name)

@@ -12,6 +12,10 @@ import (
 
 const startWithin = 2.0 // seconds, from the first POST to the first request at the site
 
+// One seed has too few starts for a p99: it would fail a system with exactly 1% of late starts in nearly half of all runs.
+// So those among faults are judged over pooledSeeds together, and a single run only holds each start to slowestStart seconds.
+const pooledSeeds, slowestStart = 10, 10.0
+
 // A start is one submission's wait. If the crawl was suspended or cancelled first, it is the wait until then.
 type start struct {
 	*life
@@ -147,11 +151,57 @@ func (j *judge) judgeStarts(room, clear func(c *life, from, to float64, self int
 			j.figure("%s", j.story(s))
 		}
 		if j.strict {
-			j.check(8, p99 <= startWithin, "p99 is %.2f s among faults, when capacity existed: %d of %d took over 2 s", p99, late, len(stormy))
+			j.figure("  the old verdict, by this seed's p99 alone: held is %v. Now --pool judges the p99 of %d seeds", p99 <= startWithin, pooledSeeds)
 		}
 	}
-	j.stormyStarts = stormy
+	if j.stormyStarts = stormy; j.strict && len(j.Changes) > 0 {
+		for _, s := range slices.Concat(stormy, calm) {
+			j.check(8, s.wait <= slowestStart, "%v started after %.2f s, when capacity existed", s.life, s.wait)
+		}
+	}
 	if len(stretch) > 0 {
 		j.check(13, slices.Max(stretch) <= 5, "a crawl that embeds a shared third party took %.1f times as long as it would alone", slices.Max(stretch))
 	}
+}
+
+// checkPooled holds the starts among faults of several runs to the promise together.
+func (j *judge) checkPooled(starts []start) {
+	if len(starts) > 0 {
+		p99, late := percentile(waits(starts), 0.99), len(slices.DeleteFunc(waits(starts), func(w float64) bool { return w <= startWithin }))
+		j.figure("together: p50 %.3f s and p99 %.2f s of %d, and %d took over 2 s", percentile(waits(starts), 0.5), p99, len(starts), late)
+		j.check(8, p99 <= startWithin, "p99 is %.2f s among faults, when capacity existed: %d of %d took over 2 s", p99, late, len(starts))
+	}
+}
+
+// judgePool judges the starts among faults in the histories of at least pooledSeeds seeds.
+func judgePool(paths []string) (int, error) {
+	pool, seeds := &judge{breaches: map[int][]string{}, checked: map[int]int{}}, map[uint64]bool{}
+	var starts []start
+	for _, path := range paths {
+		h, err := readHistory(path)
+		if err != nil {
+			return noVerdict, err
+		}
+		j := evaluate(h, true)
+		if seeds[h.Setup.Seed] || len(j.stormyStarts) == 0 || len(j.Changes) == 0 || j.phases["end"] == 0 {
+			return noVerdict, fmt.Errorf("%s repeats a seed, did not end, or has no starts among faults", path)
+		}
+		seeds[h.Setup.Seed] = true
+		fmt.Printf("seed %d alone (the old figure): p99 %.2f s of %d\n", h.Setup.Seed, percentile(waits(j.stormyStarts), 0.99), len(j.stormyStarts))
+		pool.breaches[8] = append(pool.breaches[8], j.breaches[8]...)
+		for _, s := range j.stormyStarts {
+			starts = append(starts, start{wait: s.wait}) // Ten whole histories would take gigabytes.
+		}
+	}
+	pool.checkPooled(starts)
+	fmt.Println(strings.Join(slices.Concat(pool.figures, pool.breaches[8]), "\n"))
+	switch {
+	case len(seeds) < pooledSeeds:
+		return noVerdict, fmt.Errorf("--pool needs the histories of %d seeds, and has %d", pooledSeeds, len(seeds))
+	case len(pool.breaches[8]) > 0:
+		fmt.Println("BROKEN: promise 8")
+		return broken, nil
+	}
+	fmt.Println("PASSED: promise 8 held")
+	return passed, nil
 }

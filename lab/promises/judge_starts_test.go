@@ -29,3 +29,15 @@ func TestAStartsClockWaitsOnlyForARestoreFromASlowStore(t *testing.T) {
 		}
 	}
 }
+
+func TestAPoolAllowsOneLateStartInAHundred(t *testing.T) {
+	for late, held := range map[int]bool{20: true, 30: false} {
+		j, starts := &judge{checked: map[int]int{}, breaches: map[int][]string{}}, make([]start, 2500)
+		for i := range late {
+			starts[i].wait = startWithin + 0.1
+		}
+		if j.checkPooled(starts); len(j.breaches[8]) == 0 != held {
+			t.Errorf("with %d late starts, the breaches are %q", late, j.breaches[8])
+		}
+	}
+}

@@ -66,6 +66,7 @@ func main() {
 	strict := flag.Bool("strict", false, "judge shares and starts during the faults too, against the capacity that the faults left")
 	judged := flag.String("judge", "", "run nothing, but judge this history `file`")
 	doctor := flag.Bool("doctor", false, "with --judge: falsify the history in many ways, and require that each is caught")
+	pool := flag.Bool("pool", false, "run nothing, but judge the p99 of starts among faults over the history files that follow, of ten seeds or more")
 	flag.Parse()
 
 	status, err := func() (int, error) {
@@ -79,6 +80,8 @@ func main() {
 		switch {
 		case slices.ContainsFunc(o.with, func(f string) bool { return !slices.Contains(switches(), f) }):
 			return noVerdict, fmt.Errorf("--with %s: no such fault", *with)
+		case *pool:
+			return judgePool(flag.Args())
 		case *judged != "" && *doctor:
 			return doctorAll(*judged, o.only)
 		case *judged != "":
