@@ -16,6 +16,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/wire/timing"
 )
 
 // rawPause stands for ten seconds of silence in a raw answer.
@@ -282,6 +283,7 @@ func (c adviceCase) follow(n *newsroom, isWatch bool) {
 	}
 	if n.edit(func() { maps.Copy(site, c.mended) }); c.renderer {
 		n.restart("r0")
+		time.Sleep(2 * timing.RenewEvery) // Workers hear of a cluster's first renderer with their next reports.
 	}
 	if c.seeds != nil {
 		seeds = c.seeds

@@ -1,29 +1,93 @@
 package faulttest
 
 import (
+	"context"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/coordinator/server"
+	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 )
 
-// Had the coordinators lost their disks at that moment, a site would have been asked by a crawl that nobody knows.
-func TestNoSiteHearsOfACrawlBeforeTheStoreHas(t *testing.T) {
+func TestAStartDoesNotWaitForTheStore(t *testing.T) {
 	t.Parallel()
 	forSeeds(t, 3, arriveAt(2, 11*second, 12*second), func(r *run, _ *dice) {
 		r.sleep(10 * second)
 		r.during("the store is a little slow", func() {
-			defer r.impose(condition{store: func(_ string, _ storetest.Op, f *storetest.Fault) { f.Delay = 60 * ms }})()
-			asked := func(q request) bool { return q.site == r.users[1].site }
-			for !slices.ContainsFunc(r.web.requests(), asked) && r.now() < 20*second && r.sleep(5*ms) {
-			}
-			r.heads.mu.Lock()
-			defer r.heads.mu.Unlock()
-			if len(r.heads.submitted) > 0 {
-				r.breach("a crawl made a request before the store had it")
-			}
+			defer r.impose(condition{store: func(_ string, _ storetest.Op, f *storetest.Fault) { f.Delay = 300 * ms }})()
+			r.sleep(3 * second)
 		})
 		r.awaitCrawls()
-		r.judgeStarts(2 * second)
+		log, u := r.web.requests(), r.users[1]
+		if start := log[slices.IndexFunc(log, func(q request) bool { return q.site == u.site })].start - u.arrival; start >= 300*ms {
+			r.breach("a crawl started after %v", start)
+		}
+	})
+}
+
+// The user repeats the submission with the same key, as the answer's advice is.
+func TestACrawlThatARestoreHasLostStopsAndLeavesNothingBehind(t *testing.T) {
+	t.Parallel()
+	repeatLater := func(r *run) {
+		arriveAt(2, 60*second, 61*second)(r)
+		r.users[1].site.pages = 40
+	}
+	forSeeds(t, seeds(t)/4, repeatLater, func(r *run, d *dice) {
+		u := r.users[1]
+		var lost api.Crawl
+		var restored time.Duration
+		r.useExtents(d)
+		r.sleep(10 * second)
+		r.during("a crawl starts, and the coordinators lose their disks before the store has it", func() {
+			defer r.impose(failBackup())()
+			lost, _ = insist(r.cluster, func(ctx context.Context, b *server.Server) (api.Crawl, error) {
+				return b.Crawls.CreateCrawl(ctx, u.caller(), u.spec, "key")
+			})
+			for !slices.ContainsFunc(r.web.requests(), func(q request) bool { return q.crawl == lost.ID }) && r.sleep(5*ms) {
+			}
+			r.sleep(pick(d, 0, 100*ms, 3*second, 3*second, 25*second))
+			r.restartCoordinators(0, emptyDisk)
+			restored = r.now()
+		})
+		r.awaitCrawls()
+		if u.crawlID() == lost.ID {
+			r.breach("the crawl was not lost")
+		}
+		if slices.ContainsFunc(r.web.requests(), func(q request) bool { return q.crawl == lost.ID && q.start > restored+5*second }) {
+			r.breach("the lost crawl went on")
+		}
+		r.judgeGarbage()
+		if i := slices.IndexFunc(r.objects.Objects(), func(o store.Object) bool { return strings.Contains(o.Name, lost.ID) }); i >= 0 {
+			r.breach("the lost crawl has left %s", r.objects.Objects()[i].Name)
+		}
+	})
+}
+
+// The worker's calls to the gate hang, so nothing but the grant's own timer can end the request.
+func TestAFirstRequestIsCutIfTheGateDoesNotConfirmItsGrant(t *testing.T) {
+	t.Parallel()
+	slowSite := func(r *run) {
+		arriveAt(2, 11*second, 12*second)(r)
+		r.users[1].site.latency = 3 * second
+	}
+	forSeeds(t, 3, slowSite, func(r *run, _ *dice) {
+		asked := func(q request) bool { return q.site == r.users[1].site }
+		r.sleep(10 * second)
+		r.during("the worker loses the leader before the host is listed", func() {
+			defer r.impose(condition{ledger: func(_ string, f *ledgertest.Faults) { f.LeastDelay = 40 * ms }})()
+			for !slices.ContainsFunc(r.web.requests(), asked) && r.sleep(ms) {
+			}
+			r.endure(2*second, dropCalls(func(_, _, method string) bool { return strings.HasSuffix(method, "Gate") }, true))
+		})
+		r.awaitCrawls()
+		log := r.web.requests()
+		if q := log[slices.IndexFunc(log, asked)]; q.answered || q.end > q.start+500*ms {
+			r.breach("the request was open from %v to %v", q.start, q.end)
+		}
 	})
 }

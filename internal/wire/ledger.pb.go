@@ -954,6 +954,7 @@ type Assignment struct {
 	Epoch          int64                  `protobuf:"varint,50,opt,name=epoch,proto3" json:"epoch,omitempty"`                                        // of the ledger, as in BackupRecord
 	Inherited      bool                   `protobuf:"varint,51,opt,name=inherited,proto3" json:"inherited,omitempty"`                                // its token is of an earlier epoch, so only a holder that has it already may use it
 	StandbyAddress string                 `protobuf:"bytes,60,opt,name=standby_address,json=standbyAddress,proto3" json:"standby_address,omitempty"` // of the head's standby
+	BackedUp       bool                   `protobuf:"varint,70,opt,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`                  // as in CommitResult
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1070,6 +1071,13 @@ func (x *Assignment) GetStandbyAddress() string {
 		return x.StandbyAddress
 	}
 	return ""
+}
+
+func (x *Assignment) GetBackedUp() bool {
+	if x != nil {
+		return x.BackedUp
+	}
+	return false
 }
 
 // CommitRequest advances each of its heads or not, independently of the others.
@@ -1329,6 +1337,7 @@ type CommitResult struct {
 	// It is rejected for now only, as the ledger has another epoch: compare the head with what is in memory, and send it again.
 	Convened       bool   `protobuf:"varint,7,opt,name=convened,proto3" json:"convened,omitempty"`
 	StandbyAddress string `protobuf:"bytes,20,opt,name=standby_address,json=standbyAddress,proto3" json:"standby_address,omitempty"` // of the head's standby
+	BackedUp       bool   `protobuf:"varint,70,opt,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`                  // the store has the crawl, so a restore would know of its folder
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1417,6 +1426,13 @@ func (x *CommitResult) GetStandbyAddress() string {
 		return x.StandbyAddress
 	}
 	return ""
+}
+
+func (x *CommitResult) GetBackedUp() bool {
+	if x != nil {
+		return x.BackedUp
+	}
+	return false
 }
 
 // Recollections are of crawls at one backed-up revision of one raft group. In a request they have only their first two fields.
@@ -1648,7 +1664,7 @@ const file_ledger_proto_rawDesc = "" +
 	"WatchReply\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12/\n" +
 	"\achanged\x18\x02 \x03(\v2\x15.fairshare.AssignmentR\achanged\x12\x18\n" +
-	"\aremoved\x18\x03 \x03(\tR\aremoved\"\xfa\x02\n" +
+	"\aremoved\x18\x03 \x03(\tR\aremoved\"\x97\x03\n" +
 	"\n" +
 	"Assignment\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x18\n" +
@@ -1662,7 +1678,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05lists\x18( \x03(\v2\x16.fairshare.SeedListRefR\x05lists\x12\x14\n" +
 	"\x05epoch\x182 \x01(\x03R\x05epoch\x12\x1c\n" +
 	"\tinherited\x183 \x01(\bR\tinherited\x12'\n" +
-	"\x0fstandby_address\x18< \x01(\tR\x0estandbyAddress\"R\n" +
+	"\x0fstandby_address\x18< \x01(\tR\x0estandbyAddress\x12\x1b\n" +
+	"\tbacked_up\x18F \x01(\bR\bbackedUp\"R\n" +
 	"\rCommitRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12+\n" +
 	"\acommits\x18\x02 \x03(\v2\x11.fairshare.CommitR\acommits\"\xa5\x03\n" +
@@ -1687,7 +1704,7 @@ const file_ledger_proto_rawDesc = "" +
 	"conclusion\x18\x1a \x01(\v2\x15.fairshare.ConclusionR\n" +
 	"conclusion\"@\n" +
 	"\vCommitReply\x121\n" +
-	"\aresults\x18\x01 \x03(\v2\x17.fairshare.CommitResultR\aresults\"\xf7\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x17.fairshare.CommitResultR\aresults\"\x94\x02\n" +
 	"\fCommitResult\x12\x1a\n" +
 	"\brejected\x18\x01 \x01(\bR\brejected\x12\x10\n" +
 	"\x03why\x18\x02 \x01(\tR\x03why\x12!\n" +
@@ -1696,7 +1713,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04gaps\x18\x05 \x03(\v2\x0e.fairshare.GapR\x04gaps\x12\x14\n" +
 	"\x05again\x18\x06 \x01(\bR\x05again\x12\x1a\n" +
 	"\bconvened\x18\a \x01(\bR\bconvened\x12'\n" +
-	"\x0fstandby_address\x18\x14 \x01(\tR\x0estandbyAddress\"t\n" +
+	"\x0fstandby_address\x18\x14 \x01(\tR\x0estandbyAddress\x12\x1b\n" +
+	"\tbacked_up\x18F \x01(\bR\bbackedUp\"t\n" +
 	"\rRecollections\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x1c\n" +
 	"\twitnessed\x18\x02 \x01(\x03R\twitnessed\x12/\n" +

@@ -1473,6 +1473,7 @@ type ExchangeReply struct {
 	NameAhead     bool    `protobuf:"varint,8,opt,name=name_ahead,json=nameAhead,proto3" json:"name_ahead,omitempty"` // the holder has had a commit rejected as too old
 	Cut           []int64 `protobuf:"varint,9,rep,packed,name=cut,proto3" json:"cut,omitempty"`                       // visits that must cut their open request short too
 	BeginNs       int64   `protobuf:"varint,20,opt,name=begin_ns,json=beginNs,proto3" json:"begin_ns,omitempty"`      // for how long from the call's sending requests may begin
+	BackedUp      bool    `protobuf:"varint,70,opt,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`   // as in CommitResult
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1575,6 +1576,13 @@ func (x *ExchangeReply) GetBeginNs() int64 {
 		return x.BeginNs
 	}
 	return 0
+}
+
+func (x *ExchangeReply) GetBackedUp() bool {
+	if x != nil {
+		return x.BackedUp
+	}
+	return false
 }
 
 var File_visit_proto protoreflect.FileDescriptor
@@ -1726,7 +1734,7 @@ const file_visit_proto_rawDesc = "" +
 	"\areceipt\x18\n" +
 	" \x01(\tR\areceipt\x12\x1a\n" +
 	"\bstrained\x18\x14 \x01(\bR\bstrained\x12!\n" +
-	"\fproven_epoch\x18\x15 \x01(\x03R\vprovenEpoch\"\xa8\x02\n" +
+	"\fproven_epoch\x18\x15 \x01(\x03R\vprovenEpoch\"\xc5\x02\n" +
 	"\rExchangeReply\x12\x12\n" +
 	"\x04gone\x18\x01 \x01(\bR\x04gone\x12\x19\n" +
 	"\bvalid_ns\x18\x02 \x01(\x03R\avalidNs\x12&\n" +
@@ -1738,7 +1746,8 @@ const file_visit_proto_rawDesc = "" +
 	"\n" +
 	"name_ahead\x18\b \x01(\bR\tnameAhead\x12\x10\n" +
 	"\x03cut\x18\t \x03(\x03R\x03cut\x12\x19\n" +
-	"\bbegin_ns\x18\x14 \x01(\x03R\abeginNs*d\n" +
+	"\bbegin_ns\x18\x14 \x01(\x03R\abeginNs\x12\x1b\n" +
+	"\tbacked_up\x18F \x01(\bR\bbackedUp*d\n" +
 	"\x06Answer\x12\t\n" +
 	"\x05OTHER\x10\x00\x12\n" +
 	"\n" +

@@ -103,6 +103,8 @@ func (j *jobs) plan(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// Nobody would delete the files of a crawl that a restore has lost.
+	roots = slices.DeleteFunc(roots, func(root ledger.Root) bool { return !root.BackedUp })
 	leases, _ := ledger.View2(j.cfg.Ledger, (*rules.Workers).Leases)
 	j.releaseLost(leases)
 	return j.cfg.Term.DropLogs(ctx, j.review(began, roots))

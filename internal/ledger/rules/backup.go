@@ -160,6 +160,13 @@ func (s *Backup) LastChangeOf(id string) Mark {
 	return Mark{s.record.GetGroup(), s.keys.stamps[keyCrawl+id].revision}
 }
 
+// hasCrawl reports whether a restore would bring a crawl back. Its seeds are written only when it is made.
+// A crawl that this coordinator has loaded counts too, since a new epoch's first snapshot may wait for room that only sealing makes.
+func (s *Backup) hasCrawl(id string) bool {
+	made := s.keys.stamps[keySeeds+id].revision
+	return s.Has(made) || made <= s.keys.loaded
+}
+
 // HasMark is false for any mark of an earlier group, since its revisions say nothing of this one's.
 func (s *Backup) HasMark(m Mark) bool {
 	return m.Group == s.record.GetGroup() && s.Has(m.Revision)

@@ -30,6 +30,7 @@ func (s *Workers) Commit(t *Tx, leaseID string, commits []*wire.Commit, results 
 	t.depend(keyGenerations)
 	for i := 0; i < len(commits) && !t.Full(); i++ {
 		results[i] = s.commit(t, lease, commits[i])
+		results[i].BackedUp = s.backup.hasCrawl(commits[i].Crawl)
 	}
 	if renew && !lease.Dismissed {
 		t.touch(keyRenewal + leaseID)

@@ -137,17 +137,18 @@ type Root struct {
 	Crawl string
 	State crawl.State
 	// These are replaced, never changed.
-	Head   *wire.Head
-	Record *wire.CrawlRecord
-	Files  []*wire.SealedFile
-	Floor  int64 // no later commit can name an object below it
+	Head     *wire.Head
+	Record   *wire.CrawlRecord
+	Files    []*wire.SealedFile
+	Floor    int64 // no later commit can name an object below it
+	BackedUp bool  // the store has the crawl, so a restore would know of its folder
 }
 
 // Roots returns every root.
 func (s *Storage) Roots() []Root {
 	roots := make([]Root, 0, len(s.crawls.logged))
 	for id, c := range s.crawls.logged {
-		roots = append(roots, Root{id, c.state(), c.head, c.record, s.files[id], s.generations.GetFloor()})
+		roots = append(roots, Root{id, c.state(), c.head, c.record, s.files[id], s.generations.GetFloor(), s.crawls.backup.hasCrawl(id)})
 	}
 	return roots
 }

@@ -381,6 +381,7 @@ func (b *borrower) accept(reply *wire.ExchangeReply, firstSent, lastSent time.Ti
 	if reply.NameAhead {
 		b.cfg.Shipper.Names.UseHeadStart()
 	}
+	b.noteBackedUp(reply.BackedUp)
 	b.pipeline.Recall(reply.Recalled)
 	b.pipeline.Abort(reply.Cut)
 	b.askedAt.Store(&firstSent)

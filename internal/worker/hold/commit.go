@@ -87,6 +87,7 @@ func (h *holder) commit(p *partition.Partition, pending *partition.PendingCommit
 		return errNotHeld
 	}
 	h.borrowed.committed()
+	h.noteBackedUp(result.BackedUp)
 	p.Committed(time.Now(), pending, result)
 	h.standby.SetStandby(result.StandbyAddress)
 	if commit.GetWantsStandby() {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/store/pack"
@@ -22,13 +23,16 @@ type driver struct {
 	stop     context.CancelCauseFunc
 	pipeline *pipeline.Pipeline
 	filled   time.Time // when it last had enough records for an extent; belongs to the goroutine that stores
+	// backedUp is set once the store is known to have the crawl. Until then a restore could lose the crawl, and nobody would
+	// delete what lies in its folder. So its records go into packs, which are collected whatever becomes of it.
+	backedUp *atomic.Bool
 
 	wake  wait.Signal // for the goroutine that supplies visits
 	flush wait.Signal // for the one that stores: it should not wait for the commit interval
 }
 
 func newDriver(cfg *Config, crawl string) driver {
-	d := driver{cfg: cfg, crawl: crawl, log: cfg.Session.Log().With("crawl", crawl), wake: wait.NewSignal(), flush: wait.NewSignal()}
+	d := driver{cfg: cfg, crawl: crawl, log: cfg.Session.Log().With("crawl", crawl), wake: wait.NewSignal(), flush: wait.NewSignal(), backedUp: new(atomic.Bool)}
 	d.ctx, d.stop = context.WithCancelCause(crash.Label(cfg.Session.Context(), crawl))
 	return d
 }
@@ -51,8 +55,10 @@ func (d *driver) fillsExtent(records []pack.Run) bool {
 	if size > least && size-largest >= least/fraction {
 		d.filled = time.Now()
 	}
-	return size > least/fraction && time.Since(d.filled) < lately
+	return size > least/fraction && time.Since(d.filled) < lately && d.backedUp.Load()
 }
+
+func (d *driver) noteBackedUp(backedUp bool) { d.backedUp.CompareAndSwap(false, backedUp) }
 
 // awaitFlush returns when it is time to store pages. It reports false if the driver has stopped.
 func (d *driver) awaitFlush() bool { return d.flush.Await(d.ctx, d.cfg.Shipper.NextCommit()) }
