@@ -66,12 +66,14 @@ func TestASubmissionWaitsForOneRoundAndItsWorkerForNone(t *testing.T) {
 		token := must(c.ledgers[0].CreateTenant(c.ctx, "library", &wire.TenantLimits{}))
 		w, l := c.join("w"), c.ledgers[2]
 		check(l.Sync(c.ctx, ledger.Latest))
+		told := make(chan *wire.WatchReply)
+		go func() { told <- must(l.Watch(c.ctx, &wire.WatchRequest{Lease: w.id})) }()
 		synctest.Wait()
 		before := c.clients[2].Barriers()
 		caller := must(l.Authenticate(c.ctx, ledger.Submitting(), token))
 		call := ledger.NewCall(ledger.Request{Tenant: "library", Token: caller})
 		id := must(l.SubmitListed(c.ctx, ledger.Submitting(), call, "library", "", newSpec(), "", "")).ID
-		if reply := must(l.Watch(c.ctx, &wire.WatchRequest{Lease: w.id})); len(reply.Changed) != 1 || reply.Changed[0].Crawl != id {
+		if reply := <-told; len(reply.Changed) != 1 || reply.Changed[0].Crawl != id {
 			t.Errorf("the worker is told %v", reply)
 		}
 		if n := c.clients[2].Barriers() - before; n > 0 {

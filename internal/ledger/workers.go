@@ -60,10 +60,10 @@ func (l *Ledger) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.W
 	}
 	began, timeout := time.Now(), time.NewTimer(timing.WatchWait)
 	defer timeout.Stop()
-	for {
+	for waited := false; ; waited = true {
 		noNews, changed := Ask2(l, (*rules.Workers).NoNews, request)
 		if noNews == nil {
-			return l.assignments(ctx, request, l.mirror.SyncedSince(began.Add(-newCrawlsLife)))
+			return l.assignments(ctx, request, waited && l.mirror.SyncedSince(began.Add(-newCrawlsLife)))
 		}
 		select {
 		case <-changed:
@@ -80,7 +80,7 @@ func (l *Ledger) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.W
 
 // assignments reads linearizably. A stale answer could hand a worker a crawl that it has just
 // finished, and a coordinator that is cut off would otherwise keep saying that there is no news.
-// Crawls that are new need no barrier after a recent one: no worker has finished them, and the answer is as good as one that travels slowly.
+// Crawls that were made while the call waited need no barrier after a recent one: no worker has finished them, and the answer is as good as one that travels slowly.
 func (l *Ledger) assignments(ctx context.Context, request *wire.WatchRequest, recentBarrier bool) (_ *wire.WatchReply, err error) {
 	if !recentBarrier || !l.mirror.IsAttached() || !Ask(l, (*rules.Workers).HasOnlyNewCrawls, request) {
 		if err := l.Sync(ctx, Latest); err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"log/slog"
+	"net"
 	"strings"
 	"sync"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 	"github.com/harborlight/fairshare/internal/wire/rpc/rpctest"
@@ -61,9 +63,14 @@ func withCrawls(t *testing.T, test func(*testing.T, *Crawls, *storetest.Store)) 
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		monitor := health.New(objects, t.TempDir(), nil, log)
 		s := session.New(ctx, client, session.Config{OutOfTouch: monitor.OutOfTouch})
+		fetcher, err := fetch.NewClient(fetch.Config{SpoolDir: t.TempDir(), Dial: func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer fetcher.Close()
 		c := New(Config{
 			Session: s, Shipper: ship.New(ctx, s, monitor.Store, time.Second), Repacker: ship.NewRepacker(0),
-			Resources: pipeline.NewResources(pipeline.Config{Slots: 1, Memory: memory.NewTree(3 << 20), Patterns: crawl.NewPatternCache(0)}), Health: monitor, Copies: &standby.Copies{}, Frontiers: frontiers,
+			Resources: pipeline.NewResources(pipeline.Config{Fetcher: fetcher, Slots: 1, Memory: memory.NewTree(3 << 20), Patterns: crawl.NewPatternCache(0)}), Health: monitor, Copies: &standby.Copies{}, Frontiers: frontiers,
 		})
 		var running sync.WaitGroup
 		defer c.Wait()
@@ -176,6 +183,7 @@ func readyToLend(t *testing.T, c *Crawls) *holder {
 	if _, err := p.Tick(time.Now()); err != nil {
 		t.Fatal(err)
 	}
+	synctest.Wait() // for the lookup of its host
 	g := gate.New(time.Now(), 1, []string{s.Lease()}, time.Time{})
 	s.Agent().Deliver(time.Now(), g.Handle(time.Now(), s.Agent().Request(time.Now(), 1)))
 	return h

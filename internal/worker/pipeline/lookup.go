@@ -3,6 +3,8 @@ package pipeline
 import (
 	"sync"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/worker/crash"
 )
 
 // lookupPatience is how long a crawl puts off asking the gate for a host whose name is being looked up.
@@ -14,6 +16,7 @@ func (p *Pipeline) LookUp(host string, found func(address string)) {
 	var once sync.Once
 	late := time.AfterFunc(lookupPatience, func() { once.Do(func() { found("") }) })
 	go func() {
+		defer crash.Recover(p.opts.Sink.Crashed)
 		defer late.Stop()
 		address := p.shared.cfg.Fetcher.Dialer().Locate(p.ctx, "http://"+host+"/")
 		once.Do(func() { found(address) })

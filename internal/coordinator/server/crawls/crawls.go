@@ -84,7 +84,9 @@ func (s *Service) checkToken(ctx context.Context, caller httpapi.Caller) error {
 	if caller.Token == nil {
 		return nil
 	}
-	return s.cfg.Ledger.Require(ctx, ledger.Latest, ledger.OwnWork, func(state *rules.State, t *rules.Tx) error { return state.Accounts.CheckCaller(t, caller.Token) })
+	return s.cfg.Ledger.Require(ctx, ledger.Latest, ledger.ReadOnly(), func(state *rules.State, t *rules.Tx) error {
+		return state.Accounts.CheckCaller(t, caller.Token)
+	})
 }
 
 // sessionOf returns nil for a request that has no session.
