@@ -25,6 +25,7 @@
     apply: (Date) => String(new Date(now())),
   });
   Performance.prototype.now = age; // Chromium's is blurred at random.
+  Object.defineProperty(Event.prototype, "timeStamp", { get: age }); // Chromium's counts the window's head start.
   Object.defineProperty(Performance.prototype, "timeOrigin", { get: () => captured });
 
   // Chromium sees that it has no network. Some applications then ask for nothing.

@@ -148,7 +148,7 @@ type requests struct {
 	linked     map[Link]bool
 	routes     map[string]bool
 	tripped    map[string]bool           // by the marks of the tripwires that were laid
-	proven     map[string]bool           // the marks that need no tripwire
+	proven     patterns[string]          // by mark, of the calls that need no tripwire
 	documents  map[cdp.FrameID]*resource // the latest of each frame
 	posted     *posted
 	refusals   int // the requests and forms that no crawl of this kind sends
@@ -165,7 +165,7 @@ type requests struct {
 
 func newRequests(page Page, archive Archive, stop context.CancelCauseFunc) *requests {
 	return &requests{
-		found: Result{Earlier: slices.Clone(page.Earlier)}, notedBytes: len(strings.Join(page.Earlier, "")), called: map[string]bool{}, proven: map[string]bool{},
+		found: Result{Earlier: slices.Clone(page.Earlier)}, notedBytes: len(strings.Join(page.Earlier, "")), called: map[string]bool{},
 		notes: notebook{given: page.Lessons}, page: page, earlier: page.earlier(), archive: archive, stop: stop, readers: make(chan struct{}, 16), sitesCookies: page.sessionsCookies(),
 		documents: map[cdp.FrameID]*resource{}, resources: map[identity]*resource{}, asked: map[string]bool{}, variants: map[string]int{}, linked: map[Link]bool{}, routes: map[string]bool{}, tripped: map[string]bool{},
 	}
@@ -353,7 +353,7 @@ func (r *requests) load(ctx context.Context, res *resource) (answer response) {
 				res.gotPage = res.apart != "" && i > 0 && answer.status/100 == 2 && strings.Contains(answer.header.Get("Content-Type"), "html")
 				res.gotOthers = i > 0 && needsOwnAnswer(res.apart, res.gotPage)
 				if r.answered++; res.wire != "" && res.Details.Get(crawl.Method) != "" { // The crawl has sent it, so its like has tripped a wire before.
-					r.proven[res.wire] = true
+					r.proven.learn(res.wire, res.Miss)
 				}
 			})
 			r.noteCookies(answer)
@@ -367,7 +367,7 @@ func (r *requests) load(ctx context.Context, res *resource) (answer response) {
 	case errors.Is(err, ErrMissing):
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		if res.missed = true; r.proven[res.wire] || r.tripped[res.wire] {
+		if res.missed = true; r.tripped[res.wire] || res.wire != "" && r.proven.byKind[res.wire].fits(res.Miss) {
 			res.wire = ""
 		} else if res.wire != "" {
 			answer = r.tripwire(res.wire)

@@ -28,8 +28,9 @@ type doubts struct {
 	frames   map[cdp.FrameID]int // the click during which each made its first request
 	shapes   map[string]bool     // of the requests that are beyond doubt
 
-	gotten []string       // the shapes of the calls that the archive has answered during the present click
-	paged  map[pager]bool // see learnPager
+	gotten  []Miss            // the calls that the archive has answered during the present click
+	paged   patterns[pager]   // see learnPager
+	refused map[string][]Miss // by shape, the latest calls that have failed to prove themselves
 
 	held       []request // They get no answer, since a failure might take other controls off the page.
 	blocked    []request // were held, and have failed since the page stood still
@@ -42,7 +43,7 @@ type doubts struct {
 // isPrompted reports whether a click may be the reason for a request. What a new frame loads is that frame's own affair.
 func (d *doubts) isPrompted(q request, url string) bool {
 	if d.frames == nil {
-		d.frames, d.shapes, d.paged = map[cdp.FrameID]int{}, map[string]bool{}, map[pager]bool{}
+		d.frames, d.shapes, d.refused = map[cdp.FrameID]int{}, map[string]bool{}, map[string][]Miss{}
 	}
 	if _, known := d.frames[q.FrameID]; !known {
 		d.frames[q.FrameID] = -1 // It is a worker, or a frame that a script has written.
@@ -86,7 +87,7 @@ func (r *requests) loadPrompted(ctx context.Context, q request, res *resource, r
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if c := r.pressed; c != nil && q.isCall() && !res.missed && answer.status/100 == 2 {
-		r.gotten = append(r.gotten[:min(len(r.gotten), maxVariants)], shape(res.URL))
+		r.gotten = append(r.gotten[:min(len(r.gotten), maxVariants)], res.Miss)
 	}
 	if res.missed {
 		r.wants = append(r.wants, want{q, res})
@@ -183,6 +184,8 @@ func (r *requests) rule(w want, isContent bool) {
 	defer r.mu.Unlock()
 	if w.refused = w.refused || !isContent; w.doubtful && !w.refused {
 		w.doubtful = false
+	} else if kind := shape(w.URL); w.doubtful && w.isCall() {
+		r.refused[kind] = append(r.refused[kind][max(0, len(r.refused[kind])-maxRefused+1):], w.Miss)
 	}
 }
 
@@ -204,11 +207,16 @@ func pagerOf(c *control, shape string) pager {
 func (r *requests) learnPager(c *control) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, shape := range r.gotten {
-		if len(r.paged) < maxURLs {
-			r.paged[pagerOf(c, shape)] = true
-		}
+	for _, call := range r.gotten {
+		r.paged.learn(pagerOf(c, shape(call.URL)), call)
 	}
+}
+
+// isBatch reports whether a call is like those with which a pager has shown something, and unlike all that were refused. It needs r.mu.
+func (r *requests) isBatch(c *control, call Miss) bool {
+	kind := shape(call.URL)
+	batches := r.paged.byKind[pagerOf(c, kind)]
+	return batches.fits(call) && !slices.ContainsFunc(r.refused[kind], batches.fits)
 }
 
 // vouchFor lifts the doubt from what a click has missed, if that needs no proof.
@@ -217,7 +225,7 @@ func (r *requests) vouchFor(w want) {
 	isBatch := false
 	r.locked(func() {
 		if w.missed && w.doubtful && w.Again && !r.askedYes && r.pressed != nil {
-			c, isBatch = r.pressed, r.paged[pagerOf(r.pressed, shape(w.URL))]
+			c, isBatch = r.pressed, r.isBatch(r.pressed, w.Miss)
 		}
 	})
 	if c == nil || c.followed && w.Name() == c.Link {

@@ -27,6 +27,7 @@ const width, height = crawl.WindowWidth, crawl.WindowHeight
 
 // headStart is how far a window's clock runs before its first page. Chromium draws no frame while that clock is behind real time,
 // so without it a page that has waited for its crawl would have to catch up, and its timers would fire.
+// The clock begins that long before the capture, since Intl, Temporal and web workers read the date from it.
 const headStart = 24 * time.Hour
 
 // A window has a browser context, which shares no cookies, storage, cache or process with any other.
@@ -76,7 +77,7 @@ func (t *tab) prepare() {
 		do(t, t.session, log.Enable, cdp.Empty{})
 		do(t, t.session, emulation.SetDeviceMetricsOverride, emulation.SetDeviceMetricsOverrideParams{Width: width, Height: height, DeviceScaleFactor: 1})
 		do(t, t.session, emulation.SetHardwareConcurrencyOverride, emulation.SetHardwareConcurrencyOverrideParams{HardwareConcurrency: 4})
-		do(t, t.session, emulation.SetVirtualTimePolicy, emulation.SetVirtualTimePolicyParams{Policy: "pause", InitialVirtualTime: cdp.TimeSinceEpoch(second)})
+		do(t, t.session, emulation.SetVirtualTimePolicy, emulation.SetVirtualTimePolicyParams{Policy: "pause", InitialVirtualTime: cdp.TimeSinceEpoch(t.page.Captured.Add(-headStart).Unix())})
 		t.advance(headStart)
 		t.given = 0
 	} else if behind := time.Since(t.began) - t.given; behind > 0 { // See draw.
