@@ -58,7 +58,10 @@
   const step = (w, maxIdle) => {
     const { box, axis } = w;
     if (w.leftAt !== undefined) { // The last step was a look at the end.
-      if ((w.abandoned = !w.fruitful)) return false;
+      if ((w.abandoned = !w.fruitful)) {
+        cutShort ||= w.isWatched; // Its script may load something in the part that we have skipped.
+        return false;
+      }
       moveTo(box, axis, w.leftAt);
       [w.leftAt, w.travelled] = [undefined, w.travelled + screen(box, axis)];
       return true;
@@ -78,6 +81,7 @@
     if (moved && ++w.idle > PATIENCE && (w.idle > maxIdle || !(w.fruitful || isWatched(box)))) {
       if (box !== root() && !w.fruitful) { // It may be a long text. A look at its end shows whether it loads anything.
         w.leftAt = real(box, axis.at);
+        w.isWatched = isWatched(box) && range(box, axis) - w.travelled > moved + screen(box, axis);
         moveTo(box, axis, w.leftAt + w.sign * range(box, axis));
         return true;
       }

@@ -48,7 +48,7 @@ func TestWhateverScrollsIsScrolled(t *testing.T) {
 		"a carousel that loops":          box("display:flex;overflow-x:auto") + `fill(box, ` + wide + `); box.onscroll = () => box.scrollLeft > 6700 && setTimeout(() => box.scrollLeft = 0, 300)`,
 		"a pane that is polled":          box("height:150px;overflow:auto") + lookedAtItems + `setInterval(look, 250)`,
 		"a pane that waits for a rest":   box("height:600px;overflow:auto") + lookedAtItems + `let timer; box.onscroll = () => { clearTimeout(timer); timer = setTimeout(look, 1000) }`,
-		"beside terms that must be read": `add('<pre style="height:40px;overflow:auto" onscroll=0>' + 'x\n'.repeat(5000) + '</pre>'); fill(document.body, ` + tall + `)`,
+		"beside terms that must be read": `add('<pre style="height:400px;overflow:auto" onscroll=0>' + 'x\n'.repeat(1000) + '</pre>'); fill(document.body, ` + tall + `)`,
 		"beside a map":                   box("height:300px;overflow:hidden") + `box.innerHTML = '<p style="width:99999px;height:99999px">'; box.onscroll = () => box.scrollTo(0, 0); fill(document.body, ` + tall + `)`,
 		"beside a very long text":        `add('<pre style="height:40px;overflow:auto">' + 'x\n'.repeat(5000) + '</pre>'); fill(document.body, ` + tall + `)`,
 	} {
@@ -91,6 +91,7 @@ func TestABoxThatIsNotScrolledToItsEndSaysSo(t *testing.T) {
 	b := start(t, roomy)
 	for says, script := range map[string]string{
 		"in a row":    `add('<div style="height:100px;overflow:auto" onscroll="scrollTop > 8000 && get(location + 1)"><p style="height:15000px"></div>')`,
+		"50 screens":  `add('<div style="height:100px;overflow:auto" onscroll="scrollTop > 8000 && scrollTop < 9000 && goal()"><p style="height:15000px"></div>')`,
 		"longer than": `add('<div id=box style="height:100px;overflow:auto"><a id=a style="display:block;height:900000px"></a></div>'); box.onscroll = () => a.href = '/' + box.scrollTop`,
 	} {
 		if got, err := b.Render(t.Context(), Page{URL: home, Captured: captured}, scripted(script)); err != nil || !strings.Contains(got.Cut, says) {
