@@ -351,7 +351,7 @@ func (j *crawlJob) embed(ctx context.Context, dir string) (*local.Embedded, erro
 		program, err := j.browser.find()
 		if err == nil {
 			var cluster *local.Embedded
-			cluster, err = local.Embed(ctx, dir, j.worker, renderer.Config{Program: program, Browsers: j.browser.count})
+			cluster, err = local.Embed(ctx, dir, j.worker, renderer.Config{Program: program, Browsers: j.browser.count, SpareBytes: thisMachine().spareOfRenderer(j.browser.count)})
 			if !errors.Is(err, browser.ErrBroken) {
 				return cluster, err
 			}

@@ -18,8 +18,8 @@ const (
 	slotsPerCore  = 64
 	memoryPerCore = 512 << 20
 
-	// What a browser can take with a hostile page and with the pages that wait, and what its renderer takes beside.
-	memoryPerBrowser, memoryOfRenderer = 2300 << 20, 512 << 20
+	// What a browser can take with a hostile page, and what its renderer takes beside.
+	memoryPerBrowser, memoryOfRenderer = 1300 << 20, 512 << 20
 )
 
 // A machine is what one node may use.
@@ -47,6 +47,11 @@ func (m machine) workerSlots(memoryBytes int64) int {
 
 func (m machine) browsers() int {
 	return int(max(1, min(int64(m.cores)+1, (m.memoryBytes-memoryOfRenderer)/memoryPerBrowser)))
+}
+
+// spareOfRenderer is the memory that a renderer with so many browsers leaves.
+func (m machine) spareOfRenderer(browsers int) int64 {
+	return max(0, m.memoryBytes-memoryOfRenderer-int64(browsers)*memoryPerBrowser)
 }
 
 // tuneForCoordinator sets Go's runtime up for a small heap and many tiny calls, unless the

@@ -10,7 +10,7 @@ func TestDefaultsFollowTheMachine(t *testing.T) {
 	}{
 		{1, 64_000 * mib}:  {512 * mib, 64, 2},
 		{32, 96_000 * mib}: {16_384 * mib, 2048, 33},
-		{32, 6144 * mib}:   {6144 * mib, 768, 2},
+		{32, 6144 * mib}:   {6144 * mib, 768, 4},
 		{4, 192 * mib}:     {192 * mib, 64, 1},
 	} {
 		if memory := m.workerMemory(); memory != want.memory || m.workerSlots(memory) != want.slots || m.browsers() != want.browsers {

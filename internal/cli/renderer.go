@@ -23,7 +23,7 @@ type browserFlags struct {
 
 func (b *browserFlags) add(flags *pflag.FlagSet, count int) {
 	flags.StringVar(&b.setting, "browser", "", "the Chromium that runs pages' scripts: auto, off or a `path` (default: FAIRSHARE_BROWSER, or else auto)")
-	flags.IntVar(&b.count, "browsers", count, "pages that the renderer runs at once; each takes a core, up to 1GiB, and as much again for pages that wait")
+	flags.IntVar(&b.count, "browsers", count, "pages that the renderer runs at once; each takes a core and up to 1GiB")
 }
 
 // localBrowsers is the default for a renderer that shares its machine with a whole cluster.
@@ -80,6 +80,7 @@ func rendererCommand() *cobra.Command {
 				return err
 			}
 			cfg.Browsers, cfg.Log = browsers.count, logs.logger().With("node", cfg.Name)
+			cfg.SpareBytes = thisMachine().spareOfRenderer(cfg.Browsers)
 			if cfg.Cgroup, err = browser.DivideCgroup(); err != nil {
 				cfg.Log.Info("browsers get no cgroups, so their bounds are only checked every 50 ms", "reason", err)
 			}

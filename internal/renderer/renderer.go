@@ -46,6 +46,7 @@ type Config struct {
 	Program           string // from browser.Find
 	Cgroup            string // from browser.DivideCgroup
 	Browsers          int
+	SpareBytes        int64 // the memory that neither the renderer nor its running pages need. Waiting pages may use it
 	Log               *slog.Logger
 
 	Joined func() // unless nil, it is called once the leader knows of the renderer
@@ -135,7 +136,7 @@ func New(ctx context.Context, cfg Config, parts Parts) (*Renderer, error) {
 	r := &Renderer{
 		cfg: cfg, parts: parts, coordinators: coordinators,
 		index: archive.NewIndex(parts.Store, cacheBytes), records: lru.New(cacheBytes), patterns: crawl.NewPatternCache(cacheBytes),
-		turns: newTurns(cfg.Browsers),
+		turns: newTurns(cfg.Browsers, cfg.SpareBytes),
 	}
 	r.idle.put(first, "")
 	rpc.RegisterRendererServer(parts.Server, r)

@@ -2,7 +2,8 @@ package renderer
 
 // This file shares out the memory for pages that wait in their browsers.
 //
-// A page that waits has no turn, so no other page waits for it. When the waiting pages have more than the room, one is
+// A page that waits has no turn, so no other page waits for it. The room is the memory of the turns that nobody has, and
+// whatever the machine has to spare. So a renderer needs no more memory than its turns do. When the waiting pages have more than the room, one is
 // evicted: its browser is ended, and its holder has it loaded again once its files have come. The tenant that keeps
 // most loses a page, of its crawl that keeps most. A crawl does not start a page that would only evict another of its own.
 
@@ -15,7 +16,7 @@ import (
 )
 
 const (
-	// roomPerBrowser is the memory for waiting pages that each of a renderer's browsers brings.
+	// roomPerBrowser is what a running page may take. Waiting pages together get at most as much for each of a renderer's browsers.
 	roomPerBrowser = 1 << 30
 	// leastKept is what a waiting page is charged at least, which bounds the number of their browsers.
 	leastKept = 128 << 20
@@ -35,11 +36,7 @@ func (t *turn) pause(bytes int64, wait func() error) error {
 	t.settle()
 	t.pausedAt, ts.paused = time.Now(), append(ts.paused, t)
 	t.keep(max(bytes, leastKept))
-	for ts.all.kept > ts.room {
-		victim := ts.victim(nil)
-		victim.keep(0)
-		victim.evict(errEvicted)
-	}
+	ts.makeRoom()
 	ts.grant()
 	ts.mu.Unlock()
 
@@ -53,6 +50,21 @@ func (t *turn) pause(bytes int64, wait func() error) error {
 		return err
 	}
 	return t.await()
+}
+
+// room is the memory for waiting pages while so many pages run.
+func (ts *turns) room(running int) int64 {
+	all := int64(ts.browsers) * roomPerBrowser
+	return min(all, all-int64(running)*roomPerBrowser+min(ts.spareBytes, all))
+}
+
+// makeRoom evicts pages until the rest fit. It needs ts.mu.
+func (ts *turns) makeRoom() {
+	for ts.all.kept > ts.room(ts.all.running) {
+		victim := ts.victim(nil)
+		victim.keep(0)
+		victim.evict(errEvicted)
+	}
 }
 
 // keep sets what a page is charged. With nothing it is no longer paused. It needs ts.mu.
@@ -87,7 +99,8 @@ func (ts *turns) victim(newcomer *turn) *turn {
 
 // hasPlace is false of a new page if the room is full, and the page that would make way is one of its own crawl that has not waited long.
 func (ts *turns) hasPlace(t *turn) bool {
-	if t.kept > 0 || t.path[2].kept == 0 || ts.all.kept+int64(ts.all.running+1)*leastKept <= ts.room {
+	running := ts.all.running + 1
+	if t.kept > 0 || t.path[2].kept == 0 || ts.all.kept <= min(ts.room(running), ts.room(0)-int64(running)*leastKept) {
 		return true
 	}
 	victim := ts.victim(t)

@@ -3,6 +3,7 @@ package renderer
 import (
 	"context"
 	"errors"
+	"math"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -32,7 +33,7 @@ func isEvicted(t *turn) bool { return errors.Is(context.Cause(t.ctx), errEvicted
 func TestWaitingPagesKeepNoOtherTenantsPageFromStartingOrWaiting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const places = roomPerBrowser / leastKept
-		ts := newTurns(1)
+		ts := newTurns(1, math.MaxInt64)
 		var hoard []*turn
 		for range places {
 			hoard = append(hoard, waitForGood(t, ts, "a", "hoard", 0).Load())
@@ -45,7 +46,7 @@ func TestWaitingPagesKeepNoOtherTenantsPageFromStartingOrWaiting(t *testing.T) {
 					evicted++
 				}
 			}
-			if other == nil || isEvicted(other) || evicted != n || ts.all.kept > ts.room {
+			if other == nil || isEvicted(other) || evicted != n || ts.all.kept > roomPerBrowser {
 				t.Fatalf("the other tenant's page %d is %+v, %d of the hoard are evicted, and %d bytes are kept", n, other, evicted, ts.all.kept)
 			}
 		}
@@ -54,7 +55,7 @@ func TestWaitingPagesKeepNoOtherTenantsPageFromStartingOrWaiting(t *testing.T) {
 
 func TestALargePageIsEvictedBeforeAnotherTenantsSmallOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ts := newTurns(1)
+		ts := newTurns(1, math.MaxInt64)
 		first, second := waitForGood(t, ts, "b", "small", 0).Load(), waitForGood(t, ts, "b", "small", 0).Load()
 		large := waitForGood(t, ts, "a", "large", roomPerBrowser-leastKept).Load()
 		if !isEvicted(large) || isEvicted(first) || isEvicted(second) {
@@ -65,7 +66,7 @@ func TestALargePageIsEvictedBeforeAnotherTenantsSmallOnes(t *testing.T) {
 
 func TestACrawlsNextPageTakesThePlaceOnlyOfOneThatHasWaitedLong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ts := newTurns(1)
+		ts := newTurns(1, math.MaxInt64)
 		first := waitForGood(t, ts, "a", "c", roomPerBrowser).Load()
 		next := waitForGood(t, ts, "a", "c", 0)
 		if next.Load() != nil || isEvicted(first) {
@@ -74,6 +75,26 @@ func TestACrawlsNextPageTakesThePlaceOnlyOfOneThatHasWaitedLong(t *testing.T) {
 		time.Sleep(placeKept)
 		if synctest.Wait(); next.Load() == nil || isEvicted(next.Load()) || !isEvicted(first) {
 			t.Error("the next page has not got the place")
+		}
+	})
+}
+
+func TestARendererWithNoMemoryToSpareLendsWaitingPagesOnlyThatOfItsFreeTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ts := newTurns(2, 0)
+		large, small := waitForGood(t, ts, "a", "large", roomPerBrowser).Load(), waitForGood(t, ts, "b", "small", 0).Load()
+		if isEvicted(large) || isEvicted(small) {
+			t.Fatal("a page was evicted while nothing ran")
+		}
+		for i, tenant := range []string{"c", "d"} {
+			running, err := ts.begin(t.Context(), &wire.RenderJob{Tenant: tenant, Crawl: tenant})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer running.end()
+			if !isEvicted(large) || isEvicted(small) != (i == 1) {
+				t.Errorf("while %d run, evicted: the large page %t, the small one %t", i+1, isEvicted(large), isEvicted(small))
+			}
 		}
 	})
 }

@@ -23,8 +23,8 @@ var errTooManyJobs = errors.New("too many of the tenant's pages are waiting")
 // runs until its page waits, and may be a hundred times as long as another. So a turn is charged when it
 // begins, for as long as the last one took, and no tenant gets the last browser.
 type turns struct {
-	browsers int
-	room     int64 // see room.go
+	browsers   int
+	spareBytes int64 // see room.go
 
 	mu       sync.Mutex
 	all      account    // the tenants' parent
@@ -60,8 +60,8 @@ type turn struct {
 	kept            int64
 }
 
-func newTurns(browsers int) *turns {
-	return &turns{browsers: browsers, room: int64(browsers) * roomPerBrowser, accounts: lru.New(cacheBytes)}
+func newTurns(browsers int, spareBytes int64) *turns {
+	return &turns{browsers: browsers, spareBytes: spareBytes, accounts: lru.New(cacheBytes)}
 }
 
 // begin returns in the job's turn, which must then be ended.
@@ -160,7 +160,7 @@ func (ts *turns) grant() {
 	for ts.all.running < ts.browsers {
 		best := -1
 		for i, t := range ts.waiting {
-			if t.path[1].running < max(1, ts.browsers-1) && (best < 0 || t.before(ts.waiting[best])) && ts.hasPlace(t) {
+			if t.ctx.Err() == nil && t.path[1].running < max(1, ts.browsers-1) && (best < 0 || t.before(ts.waiting[best])) && ts.hasPlace(t) {
 				best = i
 			}
 		}
@@ -176,6 +176,7 @@ func (ts *turns) grant() {
 			}
 			a.running, a.used = a.running+1, a.used+t.charged
 		}
+		ts.makeRoom()
 		t.granted <- struct{}{}
 	}
 }

@@ -3,6 +3,7 @@ package renderer
 import (
 	"context"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -27,7 +28,7 @@ func (ts *turns) run(ctx context.Context, job *wire.RenderJob, work func()) erro
 func TestAHostileTenantGetsNoMoreOfTheBrowsersThanAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const browsers, span = 4, 10 * time.Minute
-		ts := newTurns(browsers)
+		ts := newTurns(browsers, math.MaxInt64)
 		var callers sync.WaitGroup
 		end := time.Now().Add(span)
 		keepCalling := func(job *wire.RenderJob, each time.Duration, used *atomic.Int64) {
@@ -67,7 +68,7 @@ func TestAHostileTenantGetsNoMoreOfTheBrowsersThanAnother(t *testing.T) {
 
 func TestAJobThatIsGivenUpOrTooLargeLeavesNothingBehind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ts, job := newTurns(1), &wire.RenderJob{Tenant: "a", Crawl: "c", Terms: &wire.Terms{Spec: make([]byte, maxJobBytes*2/5)}}
+		ts, job := newTurns(1, math.MaxInt64), &wire.RenderJob{Tenant: "a", Crawl: "c", Terms: &wire.Terms{Spec: make([]byte, maxJobBytes*2/5)}}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		go ts.run(t.Context(), job, func() { time.Sleep(time.Minute) })
@@ -87,7 +88,7 @@ func TestAJobThatIsGivenUpOrTooLargeLeavesNothingBehind(t *testing.T) {
 
 func TestAHostilePageOnTheOnlyBrowserDelaysNoOtherTenant(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ts, began := newTurns(1), time.Now()
+		ts, began := newTurns(1, math.MaxInt64), time.Now()
 		go ts.run(t.Context(), &wire.RenderJob{Tenant: "a", Crawl: "loop"}, func() { time.Sleep(10 * time.Second) })
 		synctest.Wait()
 		breach := ts.run(t.Context(), &wire.RenderJob{Tenant: "b", Crawl: "other"}, func() {})

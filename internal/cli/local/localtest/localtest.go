@@ -107,7 +107,7 @@ func start(t testing.TB, connectTo, browserProgram string) *Cluster {
 	log := slog.New(slog.NewMultiHandler(
 		slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError}), slog.NewTextHandler(all, &slog.HandlerOptions{Level: slog.LevelDebug}),
 	)).With("test", t.Name())
-	embedded, err := local.Embed(t.Context(), dir, worker.Config{Slots: 16, MemoryBytes: 1 << 30, ConnectTo: []string{connectTo}, Log: log}, renderer.Config{Program: browserProgram, Browsers: 2, Log: log})
+	embedded, err := local.Embed(t.Context(), dir, worker.Config{Slots: 16, MemoryBytes: 1 << 30, ConnectTo: []string{connectTo}, Log: log}, renderer.Config{Program: browserProgram, Browsers: 2, SpareBytes: 2 << 30, Log: log})
 	if err != nil {
 		t.Fatal(err)
 	}
