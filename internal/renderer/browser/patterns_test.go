@@ -76,3 +76,23 @@ func TestEveryClockOfAPageShowsTheDayOfItsCapture(t *testing.T) {
 		}
 	}
 }
+
+func TestAListWhoseCursorIsNoNumberTakesFewLoads(t *testing.T) {
+	t.Parallel()
+	b := start(t, roomy)
+	for name, pager := range pagers {
+		s := scripted(`let at = 0, busy; const cursor = () => 'YXJyYXljb25uZWN0aW9u/' + String.fromCharCode(97 + at) + '+Q==';
+			const more = async () => { if (busy || at == 20) return; busy = true;
+				const r = await (await fetch('/api', {method: 'POST', body: JSON.stringify({cursor: cursor()})})).json();
+				list.insertAdjacentHTML('beforeend', '<a style="display:block;height:900px" href=/item/' + ++at + '>' + r.title + '</a>'), busy = false };
+			add('<div id=list></div>');` + pager)
+		var got Result
+		for range cursorValues + 1 {
+			got = s.renderOnce(t, b, Page{Clicks: crawl.ClicksSafe, Posts: crawl.PostsReads})
+			s.wait(Wait{Result: got})
+		}
+		if !slices.Contains(got.Links, Link{home + "item/20", crawl.HopLink}) {
+			t.Errorf("%s: it found %v", name, got.Links)
+		}
+	}
+}

@@ -148,7 +148,7 @@ type requests struct {
 	linked     map[Link]bool
 	routes     map[string]bool
 	tripped    map[string]bool           // by the marks of the tripwires that were laid
-	proven     patterns[string]          // by mark, of the calls that need no tripwire
+	proven     patterns[string]          // by kindOfPost, of the calls that need no tripwire
 	documents  map[cdp.FrameID]*resource // the latest of each frame
 	posted     *posted
 	refusals   int // the requests and forms that no crawl of this kind sends
@@ -353,7 +353,7 @@ func (r *requests) load(ctx context.Context, res *resource) (answer response) {
 				res.gotPage = res.apart != "" && i > 0 && answer.status/100 == 2 && strings.Contains(answer.header.Get("Content-Type"), "html")
 				res.gotOthers = i > 0 && needsOwnAnswer(res.apart, res.gotPage)
 				if r.answered++; res.wire != "" && res.Details.Get(crawl.Method) != "" { // The crawl has sent it, so its like has tripped a wire before.
-					r.proven.learn(res.wire, res.Miss)
+					r.proven.learn(kindOfPost(res.Miss), res.Miss)
 				}
 			})
 			r.noteCookies(answer)
@@ -367,7 +367,7 @@ func (r *requests) load(ctx context.Context, res *resource) (answer response) {
 	case errors.Is(err, ErrMissing):
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		if res.missed = true; r.tripped[res.wire] || res.wire != "" && r.proven.byKind[res.wire].fits(res.Miss) {
+		if res.missed = true; r.tripped[res.wire] || res.wire != "" && r.proven.byKind[kindOfPost(res.Miss)].fits(res.Miss) {
 			res.wire = ""
 		} else if res.wire != "" {
 			answer = r.tripwire(res.wire)

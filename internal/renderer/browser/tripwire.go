@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"net/http"
+	"regexp"
 	"strings"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -35,6 +36,13 @@ func (p Page) seemsToRead(q request, url string) bool {
 // wireOf returns a request's mark. Those that differ only in their numbers share one.
 func wireOf(url string, details crawl.Details) string {
 	return fmt.Sprint(decoyMark, "-", details.Get(crawl.Method), crc32.ChecksumIEEE([]byte(names.ReplaceAllString(url+" "+details.Get(crawl.Body), "*"))))
+}
+
+var base64Text = regexp.MustCompile(`[A-Za-z0-9+/%]{16,}=*`)
+
+// kindOfPost is wireOf for a POST whose body may have a cursor in base64, which can lack digits between its signs.
+func kindOfPost(call Miss) string {
+	return wireOf(call.URL, call.Details.With(crawl.Body, base64Text.ReplaceAllString(call.Details.Get(crawl.Body), "0")))
 }
 
 // tripwire fails for all but the first of a mark, or a list that takes any text for a page would ask for page after page.
