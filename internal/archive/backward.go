@@ -15,7 +15,7 @@ func (x *Index) Tables() index.Reader { return x.tables }
 func (v *View) RowsBefore(ctx context.Context, until string) index.Rows {
 	kind := until[:1]
 	if kind == index.ByOffset {
-		return v.byOffsetBefore(ctx, until)
+		return index.WithoutBuilt(v.byOffsetBefore(ctx, until))
 	}
 	var sources []index.Rows
 	for _, p := range v.stretches {
@@ -25,7 +25,7 @@ func (v *View) RowsBefore(ctx context.Context, until string) index.Rows {
 			sources = append(sources, v.blaming(ctx, v.index.tables.RowsBefore(ctx, p.file.Index, until), p.file, p.file))
 		}
 	}
-	return index.MergeBackward(sources...)
+	return index.WithoutBuilt(index.MergeBackward(sources...))
 }
 
 func (v *View) byOffsetBefore(ctx context.Context, until string) index.Rows {

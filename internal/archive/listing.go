@@ -15,6 +15,15 @@ import (
 
 // EachEntry calls see with each entry in the index of a complete archive.
 func (x *Index) EachEntry(ctx context.Context, m Manifest, see func(*index.Entry) error) error {
+	return x.each(ctx, m, func(v *View) index.Rows { return v.Rows(ctx, index.ByOffset) }, see)
+}
+
+// EachBuilt is EachEntry for the entries of index.KindBuilt, which that leaves out.
+func (x *Index) EachBuilt(ctx context.Context, m Manifest, see func(*index.Entry) error) error {
+	return x.each(ctx, m, func(v *View) index.Rows { return v.allRows(ctx, index.BuiltRows) }, see)
+}
+
+func (x *Index) each(ctx context.Context, m Manifest, rows func(*View) index.Rows, see func(*index.Entry) error) error {
 	if !pack.AllSealed(m.Head) {
 		return errors.New("the archive is not complete")
 	} else if m.Head.GetSealedBytes() == 0 {
@@ -24,7 +33,7 @@ func (x *Index) EachEntry(ctx context.Context, m Manifest, see func(*index.Entry
 	if err != nil {
 		return err
 	}
-	for row, err := range index.Each(v.Rows(ctx, index.ByOffset)) {
+	for row, err := range index.Each(rows(v)) {
 		if err == nil {
 			err = see(new(index.Decode(row.Value)))
 		}
@@ -43,7 +52,7 @@ func (x *Index) List(ctx context.Context, m Manifest, files []*wire.SealedFile, 
 	}
 	only := func(kind string) index.Rows {
 		return func(yield func([]index.Row, error) bool) {
-			for rows, err := range v.Rows(ctx, kind) {
+			for rows, err := range v.allRows(ctx, kind) {
 				if !yield(slices.DeleteFunc(slices.Clone(rows), func(row index.Row) bool { return !listed(new(index.Decode(row.Value))) }), err) {
 					return
 				}

@@ -117,7 +117,7 @@ func (o *Own) eachUnsealed(ctx context.Context, after int64, see func(index.Entr
 			return err
 		}
 		for _, batch := range batches {
-			for row := range index.Each(batch.Rows(index.NumberKey(index.ByOffset, after+1), o.sealed.Version)) {
+			for row := range index.Each(index.WithoutBuilt(batch.Rows(index.NumberKey(index.ByOffset, after+1), o.sealed.Version))) {
 				if !see(index.Decode(row.Value)) {
 					return nil
 				}

@@ -171,6 +171,11 @@ func (v *View) addFile(ctx context.Context, p stretch) error {
 
 // Rows yields the rows of one kind, from a key on. Those of the kind Busiest may count later records too.
 func (v *View) Rows(ctx context.Context, from string) index.Rows {
+	return index.WithoutBuilt(v.allRows(ctx, from))
+}
+
+// allRows is Rows, with those of the texts that scripts have built.
+func (v *View) allRows(ctx context.Context, from string) index.Rows {
 	if from[:1] == index.ByOffset {
 		return v.byOffset(ctx, from)
 	}

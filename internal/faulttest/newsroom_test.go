@@ -31,6 +31,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/archive/built"
 	"github.com/harborlight/fairshare/internal/coordinator"
 	"github.com/harborlight/fairshare/internal/coordinator/fixity"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
@@ -145,6 +146,9 @@ func (outletBrowser) Render(ctx context.Context, page browser.Page, saved browse
 		text, err := io.ReadAll(response)
 		if !strings.HasPrefix(string(text), "HTTP/1.1 200") {
 			return result, err
+		}
+		if _, body, _ := strings.Cut(string(text), "\r\n\r\n"); strings.HasSuffix(url, "/data"+path) {
+			result.Text = built.Text{Title: "Built", Lines: strings.ToValidUTF8(strings.Join(strings.Fields("shown "+body), " "), "")}
 		}
 		for _, story := range regexp.MustCompile(`/story/\d+`).FindAllString(string(text), -1) {
 			result.Links = append(result.Links, browser.Link{URL: origin + story, Hop: crawl.HopLink})

@@ -55,6 +55,7 @@ type renderedCrawl struct {
 	tally interface {
 		warn(code crawl.WarningCode, n int64, exampleURL string) *wire.Warning
 		warnOfSchemes(from crawl.Entry, n int64)
+		addOwnRecord(record, entry []byte)
 	}
 
 	encodedTerms *wire.Terms
@@ -108,6 +109,7 @@ func (p *renderedCrawl) Prospect(name string) rendering.Prospect {
 }
 
 func (p *renderedCrawl) AddFinds(page *wire.RenderPage, reply *wire.RenderReply) int64 {
+	p.saveBuilt(page, reply.Built)
 	from, links := p.results.judgeRendered(page, reply)
 	found, left := p.intake.addLinks(from, cookies.Own(string(page.OwnIds)).HandToEmbeds(links)), p.intake.leftOut(from, reply.Skips)
 	for link := range crawl.Links(reply.Links).Each() {

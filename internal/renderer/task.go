@@ -142,6 +142,9 @@ func (j *task) render(ctx context.Context, terms *partition.Terms) error {
 	if j.from.IsPassed() { // The old crawl has made its requests, and has warned of what it lacks.
 		result, j.Incomplete = browser.Result{Links: result.Links, CalledFiles: result.CalledFiles, Routes: result.Routes, Forward: result.Forward}, false
 	}
+	if err := j.noteBuilt(ctx, name, document, result.Text, terms.Session); err != nil {
+		return err
+	}
 	return j.finish(ctx, result, isLast)
 }
 

@@ -312,6 +312,75 @@ func (x *RenderJob) GetLessons() map[uint64]string {
 	return nil
 }
 
+// BuiltText is what a page's scripts have added to its text. See package archive/built.
+type BuiltText struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Page          int64                  `protobuf:"varint,1,opt,name=page,proto3" json:"page,omitempty"` // the offset of its record
+	Title         string                 `protobuf:"bytes,2,opt,name=title,proto3" json:"title,omitempty"`
+	Lines         string                 `protobuf:"bytes,3,opt,name=lines,proto3" json:"lines,omitempty"`
+	UnixMs        int64                  `protobuf:"varint,4,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BuiltText) Reset() {
+	*x = BuiltText{}
+	mi := &file_render_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BuiltText) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BuiltText) ProtoMessage() {}
+
+func (x *BuiltText) ProtoReflect() protoreflect.Message {
+	mi := &file_render_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BuiltText.ProtoReflect.Descriptor instead.
+func (*BuiltText) Descriptor() ([]byte, []int) {
+	return file_render_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *BuiltText) GetPage() int64 {
+	if x != nil {
+		return x.Page
+	}
+	return 0
+}
+
+func (x *BuiltText) GetTitle() string {
+	if x != nil {
+		return x.Title
+	}
+	return ""
+}
+
+func (x *BuiltText) GetLines() string {
+	if x != nil {
+		return x.Lines
+	}
+	return ""
+}
+
+func (x *BuiltText) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
 type RenderReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Page          *RenderPage            `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
@@ -328,6 +397,7 @@ type RenderReply struct {
 	LeftOut       []*LeftOut             `protobuf:"bytes,177,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`                                                        // a leftout.Tally of the links that only a browser finds, and that are not followed
 	Sought        []byte                 `protobuf:"bytes,6,opt,name=sought,proto3" json:"sought,omitempty"`                                                                           // crawl.Names: those by which its scripts looked for elements
 	Sketch        []byte                 `protobuf:"bytes,100,opt,name=sketch,proto3" json:"sketch,omitempty"`                                                                         // novelty.Sketch of what it shows, if it was run
+	Built         *BuiltText             `protobuf:"bytes,241,opt,name=built,proto3" json:"built,omitempty"`                                                                           // of a load that has run to its end
 	Needs         []*Need                `protobuf:"bytes,120,rep,name=needs,proto3" json:"needs,omitempty"`
 	Lessons       map[uint64]string      `protobuf:"bytes,30,rep,name=lessons,proto3" json:"lessons,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`       // lessons.Set: those that the load has learnt or used. Only its last reply has any
 	Prefetches    map[string]uint64      `protobuf:"bytes,31,rep,name=prefetches,proto3" json:"prefetches,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"` // browser.Result.Prefetches
@@ -338,7 +408,7 @@ type RenderReply struct {
 
 func (x *RenderReply) Reset() {
 	*x = RenderReply{}
-	mi := &file_render_proto_msgTypes[4]
+	mi := &file_render_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +420,7 @@ func (x *RenderReply) String() string {
 func (*RenderReply) ProtoMessage() {}
 
 func (x *RenderReply) ProtoReflect() protoreflect.Message {
-	mi := &file_render_proto_msgTypes[4]
+	mi := &file_render_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +433,7 @@ func (x *RenderReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenderReply.ProtoReflect.Descriptor instead.
 func (*RenderReply) Descriptor() ([]byte, []int) {
-	return file_render_proto_rawDescGZIP(), []int{4}
+	return file_render_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RenderReply) GetPage() *RenderPage {
@@ -464,6 +534,13 @@ func (x *RenderReply) GetSketch() []byte {
 	return nil
 }
 
+func (x *RenderReply) GetBuilt() *BuiltText {
+	if x != nil {
+		return x.Built
+	}
+	return nil
+}
+
 func (x *RenderReply) GetNeeds() []*Need {
 	if x != nil {
 		return x.Needs
@@ -524,7 +601,12 @@ const file_render_proto_rawDesc = "" +
 	"\alessons\x18  \x03(\v2!.fairshare.RenderJob.LessonsEntryR\alessons\x1a:\n" +
 	"\fLessonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xde\x06\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"d\n" +
+	"\tBuiltText\x12\x12\n" +
+	"\x04page\x18\x01 \x01(\x03R\x04page\x12\x14\n" +
+	"\x05title\x18\x02 \x01(\tR\x05title\x12\x14\n" +
+	"\x05lines\x18\x03 \x01(\tR\x05lines\x12\x17\n" +
+	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\"\x8b\a\n" +
 	"\vRenderReply\x12)\n" +
 	"\x04page\x18\x01 \x01(\v2\x15.fairshare.RenderPageR\x04page\x12\x18\n" +
 	"\amissing\x18\x02 \x01(\x05R\amissing\x12\x17\n" +
@@ -542,7 +624,8 @@ const file_render_proto_rawDesc = "" +
 	"\aconsent\x18\x0e \x03(\v2\x11.fairshare.CookieR\aconsent\x12.\n" +
 	"\bleft_out\x18\xb1\x01 \x03(\v2\x12.fairshare.LeftOutR\aleftOut\x12\x16\n" +
 	"\x06sought\x18\x06 \x01(\fR\x06sought\x12\x16\n" +
-	"\x06sketch\x18d \x01(\fR\x06sketch\x12%\n" +
+	"\x06sketch\x18d \x01(\fR\x06sketch\x12+\n" +
+	"\x05built\x18\xf1\x01 \x01(\v2\x14.fairshare.BuiltTextR\x05built\x12%\n" +
 	"\x05needs\x18x \x03(\v2\x0f.fairshare.NeedR\x05needs\x12=\n" +
 	"\alessons\x18\x1e \x03(\v2#.fairshare.RenderReply.LessonsEntryR\alessons\x12F\n" +
 	"\n" +
@@ -572,42 +655,44 @@ func file_render_proto_rawDescGZIP() []byte {
 	return file_render_proto_rawDescData
 }
 
-var file_render_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_render_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_render_proto_goTypes = []any{
 	(*RendererReport)(nil),  // 0: fairshare.RendererReport
 	(*AnnounceReply)(nil),   // 1: fairshare.AnnounceReply
 	(*ManifestRequest)(nil), // 2: fairshare.ManifestRequest
 	(*RenderJob)(nil),       // 3: fairshare.RenderJob
-	(*RenderReply)(nil),     // 4: fairshare.RenderReply
-	nil,                     // 5: fairshare.RenderJob.LessonsEntry
-	nil,                     // 6: fairshare.RenderReply.SkipsEntry
-	nil,                     // 7: fairshare.RenderReply.LessonsEntry
-	nil,                     // 8: fairshare.RenderReply.PrefetchesEntry
-	(*Ref)(nil),             // 9: fairshare.Ref
-	(*Terms)(nil),           // 10: fairshare.Terms
-	(*RenderPage)(nil),      // 11: fairshare.RenderPage
-	(*Cookie)(nil),          // 12: fairshare.Cookie
-	(*LeftOut)(nil),         // 13: fairshare.LeftOut
-	(*Need)(nil),            // 14: fairshare.Need
+	(*BuiltText)(nil),       // 4: fairshare.BuiltText
+	(*RenderReply)(nil),     // 5: fairshare.RenderReply
+	nil,                     // 6: fairshare.RenderJob.LessonsEntry
+	nil,                     // 7: fairshare.RenderReply.SkipsEntry
+	nil,                     // 8: fairshare.RenderReply.LessonsEntry
+	nil,                     // 9: fairshare.RenderReply.PrefetchesEntry
+	(*Ref)(nil),             // 10: fairshare.Ref
+	(*Terms)(nil),           // 11: fairshare.Terms
+	(*RenderPage)(nil),      // 12: fairshare.RenderPage
+	(*Cookie)(nil),          // 13: fairshare.Cookie
+	(*LeftOut)(nil),         // 14: fairshare.LeftOut
+	(*Need)(nil),            // 15: fairshare.Need
 }
 var file_render_proto_depIdxs = []int32{
-	9,  // 0: fairshare.ManifestRequest.damaged:type_name -> fairshare.Ref
-	10, // 1: fairshare.RenderJob.terms:type_name -> fairshare.Terms
-	11, // 2: fairshare.RenderJob.page:type_name -> fairshare.RenderPage
-	5,  // 3: fairshare.RenderJob.lessons:type_name -> fairshare.RenderJob.LessonsEntry
-	11, // 4: fairshare.RenderReply.page:type_name -> fairshare.RenderPage
-	6,  // 5: fairshare.RenderReply.skips:type_name -> fairshare.RenderReply.SkipsEntry
-	12, // 6: fairshare.RenderReply.consent:type_name -> fairshare.Cookie
-	13, // 7: fairshare.RenderReply.left_out:type_name -> fairshare.LeftOut
-	14, // 8: fairshare.RenderReply.needs:type_name -> fairshare.Need
-	7,  // 9: fairshare.RenderReply.lessons:type_name -> fairshare.RenderReply.LessonsEntry
-	8,  // 10: fairshare.RenderReply.prefetches:type_name -> fairshare.RenderReply.PrefetchesEntry
-	11, // 11: fairshare.RenderReply.again:type_name -> fairshare.RenderPage
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 0: fairshare.ManifestRequest.damaged:type_name -> fairshare.Ref
+	11, // 1: fairshare.RenderJob.terms:type_name -> fairshare.Terms
+	12, // 2: fairshare.RenderJob.page:type_name -> fairshare.RenderPage
+	6,  // 3: fairshare.RenderJob.lessons:type_name -> fairshare.RenderJob.LessonsEntry
+	12, // 4: fairshare.RenderReply.page:type_name -> fairshare.RenderPage
+	7,  // 5: fairshare.RenderReply.skips:type_name -> fairshare.RenderReply.SkipsEntry
+	13, // 6: fairshare.RenderReply.consent:type_name -> fairshare.Cookie
+	14, // 7: fairshare.RenderReply.left_out:type_name -> fairshare.LeftOut
+	4,  // 8: fairshare.RenderReply.built:type_name -> fairshare.BuiltText
+	15, // 9: fairshare.RenderReply.needs:type_name -> fairshare.Need
+	8,  // 10: fairshare.RenderReply.lessons:type_name -> fairshare.RenderReply.LessonsEntry
+	9,  // 11: fairshare.RenderReply.prefetches:type_name -> fairshare.RenderReply.PrefetchesEntry
+	12, // 12: fairshare.RenderReply.again:type_name -> fairshare.RenderPage
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_render_proto_init() }
@@ -623,7 +708,7 @@ func file_render_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_render_proto_rawDesc), len(file_render_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -274,7 +274,7 @@ func (j *judge) judgeProgress(c *life, a *archive) {
 func (j *judge) judgeComplete(c *life, a *archive) {
 	saved, failed := map[string]bool{}, map[string]string{}
 	for _, rec := range a.recs {
-		if rec.Type == "metadata" && !isRobots(rec.URL) {
+		if rec.Type == "metadata" && rec.Lease != "" && !isRobots(rec.URL) {
 			failed[rec.URL] = rec.Lease
 		}
 	}

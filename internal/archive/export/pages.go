@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/built"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/archive/warc"
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -133,6 +134,10 @@ func (p *pageReader) stream(j job, c *chunk, rows []index.Row, send func() bool)
 	held, heldBytes := j.newHolding(), 0
 	defer held.release()
 	known := j.knownTexts(rows)
+	builtOn, err := j.builtOn(rows, known)
+	if err != nil {
+		return err
+	}
 	for i, row := range rows {
 		id, e := j.unshift(index.Decode(row.Value))
 		if known[i] != nil {
@@ -175,11 +180,15 @@ func (p *pageReader) stream(j job, c *chunk, rows []index.Row, send func() bool)
 			}
 			known[i], records[i] = &text, [2][]byte{}
 		}
+		added, err := p.records.Built(builtOn[i])
+		if err != nil {
+			return err
+		}
 		c.data = append(openPage(c.data, &e, true), `, "text": "`...)
 		for text := *cmp.Or(known[i], new(string)); text != "" || records[i][0] != nil; {
 			err := j.compute(func() {
 				if own, original := records[i][0], records[i][1]; own != nil {
-					text, records[i] = j.crawl.Text.Of(responseIn(own, original)), [2][]byte{}
+					text, records[i] = built.Join(j.crawl.Text.Of(responseIn(own, original)), added.Lines), [2][]byte{}
 				}
 				c.data, text = appendPiece(c.data, text)
 			})
@@ -190,6 +199,28 @@ func (p *pageReader) stream(j job, c *chunk, rows []index.Row, send func() bool)
 		c.data = closePage(append(c.data, '"'), &e)
 	}
 	return nil
+}
+
+// builtOn returns the records of what scripts have built on each of some rows' pages, unless its whole text is known.
+func (j job) builtOn(rows []index.Row, known []*string) ([][]index.Place, error) {
+	places := make([][]index.Place, len(rows))
+	var part *crawlPart
+	var byPage map[int64][]index.Place
+	for i, row := range rows {
+		e := index.Decode(row.Value)
+		if known[i] != nil || !e.IsPage() || e.IsImported() {
+			continue
+		}
+		if p := j.partOf(&e); p != part {
+			var err error
+			if byPage, err = p.view.Built(j.ctx, e.Offset-p.start, index.Number(rows[len(rows)-1].Key)-p.start); err != nil {
+				return nil, err
+			}
+			part = p
+		}
+		places[i] = byPage[e.Offset-part.start]
+	}
+	return places, nil
 }
 
 // limitOf returns how much of an entry's records is read for its text, which is nothing if it has none.
@@ -207,6 +238,9 @@ func (t *Text) limitOf(e *index.Entry) (bytes int64, isPDF bool) {
 // knownTexts returns the stored texts of some rows' pages, and nil for the others. An imported revisit's depends on the other imports.
 func (j job) knownTexts(rows []index.Row) []*string {
 	texts := make([]*string, len(rows))
+	if j.view.Version < j.crawl.Version { // Scripts may have added to a page's text since.
+		return texts
+	}
 	var lookups sync.WaitGroup
 	for i, row := range rows {
 		id, e := j.unshift(index.Decode(row.Value))

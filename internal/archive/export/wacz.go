@@ -62,9 +62,9 @@ func openWACZ(j job, size int64) ([]piece, error) {
 	return append([]piece{bytesPiece(headers[0])}, warc.content...), err
 }
 
-// modified is the time of the last record.
+// modified is the time of the last capture.
 func (j job) modified() (time.Time, error) {
-	for row, err := range index.Each(j.view.Rows(j.ctx, index.NumberKey(index.ByOffset, j.view.Version))) {
+	for row, err := range index.Each(j.view.RowsBefore(j.ctx, index.NumberKey(index.ByOffset, j.view.Version+1))) {
 		return index.Decode(row.Value).Time, err
 	}
 	return j.crawl.Created.UTC(), nil

@@ -163,6 +163,9 @@ func errorRow(encoded string) Row  { return Row{NumberKey(Errors, ^endOf(encoded
 // urlRow leaves out what no lookup needs, since these rows are stored again by each merge.
 func urlRow(encoded string) Row {
 	e := Decode(encoded)
+	if e.Kind == KindBuilt {
+		return Row{e.builtKey(), encoded}
+	}
 	if !e.IsError() && !e.NeedsRetry() { // The seed tells whether a URL has been added since it went wrong.
 		e.Seed = 0
 	}

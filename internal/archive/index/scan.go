@@ -121,6 +121,8 @@ func (s *scanner) record() (*Entry, error) {
 	case e.IsRevisit():
 		err = s.readResponse(e, 0)
 		e.Bytes = number(header.get(warc.FieldBytes))
+	case e.Kind == KindBuilt:
+		e.Detail = header.get(warc.FieldBuiltOn)
 	case e.Failure != "":
 		var block fieldMap
 		block, err = s.readFields()

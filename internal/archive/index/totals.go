@@ -89,7 +89,7 @@ type Tally map[string]*Total
 
 // Count adds an entry to each of its totals.
 func (t Tally) Count(e *Entry) {
-	if e.IsRobots() {
+	if e.IsRobots() || e.Kind == KindBuilt {
 		return
 	}
 	total := Total{Counts: countsOf(e)}

@@ -52,6 +52,7 @@ const (
 	FieldSignedIn   = "Fairshare-Signed-In"   // "true" on every record of a crawl that is signed in, also on its requests
 	FieldSignedOut  = "Fairshare-Signed-Out"  // "true" on a response for a script, which was asked for without the session's cookies
 	FieldKind       = "Fairshare-Kind"        // on a response or revisit: an index.Entry's Kind
+	FieldBuiltOn    = "Fairshare-Built-On"    // on a metadata record with the text that scripts have built: the offset of the page's record, and any route
 	FieldFailure    = "Fairshare-Failure"     // on a metadata record: why the URL was given up
 	FieldOriginal   = "Fairshare-Original"    // on a revisit: where its original lies, as index.Place writes it
 	FieldStatusLine = "Fairshare-Status-Line" // on a response or revisit: the line that MendStatusLine replaced, quoted

@@ -163,6 +163,10 @@ func (x *exam) list(ctx context.Context, id string, embeds *archive.Runs) (l cho
 	}
 	isOwn, isEmbed := own.Test(), embeds.Test()
 	l.has = func(e *archiveindex.Entry) bool {
+		if e.Kind == archiveindex.KindBuilt { // A text stays with its page.
+			page, _ := e.BuiltOn()
+			return isOwn(&archiveindex.Entry{Offset: page, Length: 1})
+		}
 		return e.Failure == "" && (isOwn(e) || e.IsEmbed() && (l.hasPages || isEmbed(e)))
 	}
 	var last int64 // the end of the entry before
@@ -181,7 +185,15 @@ func (x *exam) list(ctx context.Context, id string, embeds *archive.Runs) (l cho
 		}
 		return nil
 	})
-	return l, err
+	if err != nil || !l.hasOwn {
+		return l, err
+	}
+	return l, x.indexes.EachBuilt(ctx, Manifest(c), func(e *archiveindex.Entry) error {
+		if l.has(e) {
+			x.keep(e.Place(id))
+		}
+		return nil
+	})
 }
 
 func mayHaveEmbeds(e *archiveindex.Entry) bool {

@@ -27,6 +27,7 @@ import (
 
 	"github.com/chromedp/cdproto/cdp"
 
+	"github.com/harborlight/fairshare/internal/archive/built"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/leftout"
@@ -143,6 +144,7 @@ type Result struct {
 	Lessons     lessons.Set       // those that it has learnt or used
 	Prefetches  map[string]uint64 // the URLs that it has been the first to prefetch, with the keys of their lessons
 	Sketch      novelty.Sketch    // of the final DOM
+	Text        built.Text        // that the page itself has shown
 	Answered    int               // the resources that it has got, which tells how far it has come
 	CPU         time.Duration
 }

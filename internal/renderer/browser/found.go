@@ -21,6 +21,8 @@ type document struct {
 	Charset   string
 	Routes    *[maxURLs + 1]string // Decoding drops what an array has no room for.
 	foreign   bool                 // It lies in a frame of another origin, and so says nothing of how new the page is.
+
+	isUnreadPage bool // It is no frame, and its text has yet to be taken.
 }
 
 func (r *requests) search(ctx context.Context, documents []*document, selectors string) {
@@ -42,6 +44,7 @@ func (r *requests) search(ctx context.Context, documents []*document, selectors 
 		if err != nil {
 			continue
 		}
+		r.noteText(doc)
 		source := links.Document{
 			URL: base, ContentType: "text/html; charset=utf-8", QueriesIn: doc.Charset, Body: []byte(doc.HTML), ObeyNofollow: r.page.ObeyNofollow, Proceed: func() bool { return room >= 0 && ctx.Err() == nil },
 		}

@@ -54,14 +54,14 @@ func (t *tab) harvest() {
 	for _, f := range append([]*frame{{}}, t.innerFrames()...) {
 		var documents [2 + maxFrames]*document // The page can forge the answer, so its length must not decide what we allocate.
 		t.evaluateIn(f.context, "__fairshare.documents()", &documents)
-		for _, doc := range documents {
+		for i, doc := range documents {
 			if doc == nil {
 				continue
 			} else if room--; room < 0 {
 				t.requests.cut("it has more than %d frames", maxFrames)
 				return
 			}
-			doc.foreign, t.documents = f.context != 0, append(t.documents, doc)
+			doc.foreign, doc.isUnreadPage, t.documents = f.context != 0, f.context == 0 && i == 0, append(t.documents, doc)
 		}
 	}
 }

@@ -150,6 +150,7 @@ type requests struct {
 	tripped    map[string]bool           // by the marks of the tripwires that were laid
 	proven     patterns[string]          // by kindOfPost, of the calls that need no tripwire
 	documents  map[cdp.FrameID]*resource // the latest of each frame
+	textAt     string                    // the address that the page had once it had loaded
 	posted     *posted
 	refusals   int // the requests and forms that no crawl of this kind sends
 	found      Result

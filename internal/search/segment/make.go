@@ -21,6 +21,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/built"
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/archive/warc"
@@ -66,6 +67,7 @@ type making struct {
 	records   *archive.Records
 	originals *collection.Originals
 	inHand    *semaphore.Weighted
+	built     map[int64][]index.Place // by the offsets of pages
 
 	lacksOriginals atomic.Bool
 
@@ -131,6 +133,11 @@ func (k *making) readPages(ctx context.Context) (until int64, err error) {
 		if kind, isIndexed := KindOf(&e); isIndexed && holds(&e) {
 			if until > p.From && (time.Since(began) > portionTime || !k.Hold(k.heldBytes())) {
 				return until, pages.Wait()
+			}
+			if k.built == nil { // The first page may begin before the portion does.
+				if k.built, err = view.Built(ctx, e.Offset, p.Until); err != nil {
+					return 0, err
+				}
 			}
 			if err := k.begin(ctx, pages, own, index.Decode(strings.Clone(row.Value)), kind); err != nil {
 				return 0, cmp.Or(pages.Wait(), err)
@@ -212,11 +219,16 @@ func (k *making) readPage(ctx context.Context, e index.Entry, kind Kind, record 
 	if kind == PDF {
 		return k.readPDF(ctx, e, record, original, source)
 	}
+	added, err := k.records.Built(k.built[e.Offset])
+	if err != nil {
+		return err
+	}
 	k.Compute(func(pause func()) {
-		if source != "" {
+		if e.Title = cmp.Or(added.Title, e.Title); source != "" {
 			e.Title = extract(record, nil, func(response io.Reader) string { return k.Title(e.URL, response) })
 		}
-		k.add(e, kind, extract(record, original, func(response io.Reader) string { return k.Text(pausing{response, pause}) }), source)
+		text := extract(record, original, func(response io.Reader) string { return k.Text(pausing{response, pause}) })
+		k.add(e, kind, built.Join(text, added.Lines), source)
 	})
 	return nil
 }

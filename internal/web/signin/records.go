@@ -53,6 +53,14 @@ func (s *Session) Hide(url string) string {
 	return s.standIns().credentials.Replace(url)
 }
 
+// HideInText returns what a page has shown, with stand-ins for all of the session's secrets.
+func (s *Session) HideInText(text string) string {
+	if s == nil {
+		return text
+	}
+	return s.standIns().hide.Replace(text)
+}
+
 // redact returns a response's head without the values of the cookies and tokens that it sets.
 func redact(head string) string {
 	return credential.ReplaceAllString(setCookie.ReplaceAllString(head, "${1}"+crawl.Redacted), "${1}"+crawl.Redacted)

@@ -1,0 +1,88 @@
+// Package built is the format of the text that a page's scripts have built.
+//
+// For example, a page's source says only "Loading", and its script adds an article. The crawl then stores the article's
+// lines in a record of their own. The page's text is that of its source, followed by the lines of such records.
+//
+// The record is of the type metadata, and its block is application/warc-fields. Replay tools and indexers pass over such records.
+package built
+
+import (
+	"bytes"
+	"io"
+	"strings"
+
+	"github.com/harborlight/fairshare/internal/archive/warc"
+)
+
+// MaxBytes is the most text that scripts add to one page.
+const MaxBytes = 1 << 20
+
+// A Text has a line for each paragraph.
+type Text struct{ Title, Lines string }
+
+const titleField, lineField = "title", "text"
+
+// Block returns the block of the text's record.
+func (t Text) Block() []byte {
+	var fields warc.Header
+	fields.Add(titleField, t.Title)
+	for line := range strings.SplitSeq(t.Lines, "\n") {
+		fields.Add(lineField, line)
+	}
+	return fields.Bytes()
+}
+
+// Parse returns the text in a record.
+func Parse(record []byte) (t Text, _ error) {
+	block, err := warc.Block(bytes.NewReader(record))
+	if err != nil {
+		return t, err
+	}
+	fields, err := io.ReadAll(block)
+	var lines []string
+	for field := range strings.SplitSeq(string(fields), "\r\n") {
+		switch name, value, _ := strings.Cut(field, ": "); name {
+		case titleField:
+			t.Title = value
+		case lineField:
+			lines = append(lines, value)
+		}
+	}
+	t.Lines = strings.Join(lines, "\n")
+	return t, err
+}
+
+// Beyond returns the lines of a text that another lacks. It stops at the first that does not fit into so many bytes.
+func Beyond(known, text string, room int) string {
+	isKnown := map[string]bool{"": true}
+	for line := range strings.SplitSeq(known, "\n") {
+		isKnown[line] = true
+	}
+	var lines []string
+	for line := range strings.SplitSeq(text, "\n") {
+		if isKnown[line] {
+			continue
+		} else if len(line) >= room {
+			lines = append(lines, strings.ToValidUTF8(line[:max(room-1, 0)], ""))
+			break
+		}
+		lines, room = append(lines, line), room-len(line)-1
+	}
+	return strings.TrimSuffix(strings.Join(lines, "\n"), "\n")
+}
+
+// Add appends the lines of a text that t lacks, up to MaxBytes. The first title stays.
+func (t *Text) Add(more Text) {
+	if t.Title == "" {
+		t.Title = more.Title
+	}
+	t.Lines = Join(t.Lines, Beyond(t.Lines, more.Lines, MaxBytes-len(t.Lines)))
+}
+
+// Join returns the lines of two texts.
+func Join(first, second string) string {
+	if first == "" || second == "" {
+		return first + second
+	}
+	return first + "\n" + second
+}

@@ -1,0 +1,80 @@
+package faulttest
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/coordinator/indexing"
+	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
+)
+
+func TestWhatScriptsBuiltIsSearchedButIsNoCapture(t *testing.T) {
+	t.Parallel()
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		n.restart("r0")
+		o := n.open(outlet{scripted: true, special: map[string][2]string{"/data/": {"application/json", "levee"}}})
+		c := n.crawl(o, `"render": "all"`)
+		get := func(output string) string { return n.ask(&n.api, "GET /v1/crawls/"+c.ID+output, "").Body.String() }
+		wantHits := func(when string, want int) {
+			t.Helper()
+			if found := n.findIndexed(searchNews + "levee"); found.Total != want || want > 0 && (urlsOf(found) != o.url("/") || found.Hits[0].Title != "Built") {
+				t.Errorf("%s: %+v", when, found)
+			}
+		}
+		wantHits("at first", 1)
+		n.wantCaptures(o.url("/"), 1)
+		for _, list := range []string{"/log", "/cdxj"} {
+			if lines := get(list); strings.Count(lines, "\n") != int(c.Progress.Saved)+1 { // with robots.txt
+				t.Errorf("%d were saved, and %s has\n%s", c.Progress.Saved, list, lines)
+			}
+		}
+		var report struct{ Total index.Counts }
+		if n.call("GET /v1/crawls/"+c.ID+"/report", "", &report); report.Total.Saved != c.Progress.Saved {
+			t.Errorf("the report counts %d of %d", report.Total.Saved, c.Progress.Saved)
+		}
+		if entries := must(index.Scan(strings.NewReader(get("/warc")))); bytes.Count(entries, []byte(index.KindBuilt)) != 1 {
+			t.Errorf("an index that is made from the records has %q", entries)
+		}
+
+		fromIndex := get("/text")
+		n.refused.Store(new(indexing.Prefix))
+		n.deleteAll(indexing.Prefix)
+		n.restart("c0")
+		if fromRecords := get("/text"); fromRecords != fromIndex || !strings.Contains(fromIndex, `"text": "shown levee"`) {
+			t.Errorf("from the index: %s\nfrom the records: %s", fromIndex, fromRecords)
+		}
+		n.refused.Store(nil)
+		wantHits("once the index has been lost", 1)
+		n.call("POST /v1/blocks", fmt.Sprintf(`{"url": %q}`, o.url("/")), nil)
+		wantHits("once it is blocked", 0)
+	})
+}
+
+func TestWhatScriptsBuiltStaysWithAPageThatKeepDaysHasLeft(t *testing.T) {
+	t.Parallel()
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		n.restart("r0")
+		o := n.open(outlet{scripted: true})
+		edition := func() {
+			o.edition++
+			o.special = map[string][2]string{
+				"/":       {"text/html", fmt.Sprint(`<script src="/app.js"></script><a href=/same>edition</a> `, o.edition)},
+				"/same":   {"text/html", filler("same", 5000)},
+				"/data/":  {"application/json", fmt.Sprint("levee", o.edition)},
+				"/app.js": {"text/javascript", "start()"},
+			}
+		}
+		n.pruneRuns(o, `"render": "all"`, edition, edition, edition, edition)
+		n.wantCaptures(o.url("/same"), 1)
+		time.Sleep(time.Hour)
+		n.deleteAll(indexing.Prefix)
+		n.restart("c0")
+		if found := n.findIndexed(searchNews + "levee*"); found.Total != 4 {
+			t.Errorf("%+v", found)
+		}
+	})
+}

@@ -1,0 +1,61 @@
+package renderer_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/harborlight/fairshare/internal/cli/local/localtest"
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+func TestAPagesTextHasWhatItsScriptsBuiltButNoOtherPagesWordsAndNoSecret(t *testing.T) {
+	const secret = "HIDDEN9cookie4Xq7Lm2Pz8"
+	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case "/", "/second":
+			fmt.Fprint(w, `<!DOCTYPE html><p>Gazette</p><div id=app>Loading</div><a href="/second">Next</a><iframe src="http://ads.test/ad"></iframe><script>
+				const show = async () => (app.textContent = await (await fetch("/data" + location.pathname)).text());
+				document.links[0].onclick = () => (history.pushState(0, "", "/second"), show(), false);
+				show()</script>`)
+		case "/routes":
+			fmt.Fprint(w, `<!DOCTYPE html><div id=app></div><a href="#/b">B</a><script>(onhashchange = () => (app.textContent = location.hash ? "copper" : "lead"))()</script>`)
+		case "/account":
+			fmt.Fprint(w, `<!DOCTYPE html><div id=app></div><script>app.textContent = "key " + [..."8zP2mL7qX4eikooc9NEDDIH"].reverse().join("")</script>`)
+		case "/data/":
+			fmt.Fprint(w, "levee")
+		case "/data/second":
+			fmt.Fprint(w, "harbour")
+		case "/ad":
+			fmt.Fprint(w, `<!DOCTYPE html><body><script>document.write("Buy")</script>`)
+		}
+	})
+	request := localtest.Hasty("http://a.test/", "http://a.test/routes", "http://a.test/account")
+	request.Session = must(json.Marshal(crawl.Session{Cookies: []crawl.SessionCookie{{Name: "sid", Value: secret, Domain: "a.test", Path: "/", Expires: -1}}}))
+	request.Render = new(crawl.RenderAll)
+	done := web.Finished(t, request)
+
+	download := must(http.NewRequestWithContext(t.Context(), "GET", web.URL+"/v1/crawls/"+done.ID+"/text", nil))
+	download.Header.Set("Authorization", "Bearer "+web.Token)
+	answer := must(http.DefaultClient.Do(download))
+	defer answer.Body.Close()
+	texts := map[string]string{}
+	for lines := json.NewDecoder(answer.Body); lines.More(); {
+		var page struct{ URL, Text string }
+		if err := lines.Decode(&page); err != nil {
+			t.Fatal(err)
+		}
+		texts[strings.TrimPrefix(page.URL, "http://a.test")] = page.Text
+	}
+	if !strings.HasPrefix(texts["/account"], "key ") {
+		t.Errorf("the account's text is %q", texts["/account"])
+	}
+	delete(texts, "/account")
+	if want := map[string]string{"/": "Gazette\nLoading\nNext\nlevee", "/second": "Gazette\nLoading\nNext\nharbour", "/routes": "B\nlead\ncopper"}; !maps.Equal(texts, want) {
+		t.Errorf("the texts are %q", texts)
+	}
+	wantInNoOutput(t, web.Cluster, done, secret)
+}

@@ -1,0 +1,25 @@
+# 241. The text that scripts built is a record that is no capture
+
+## The problem
+All 31 pages of the lab's single-page application had no text, so no search found them. Only the browser knows their words. The search index must be able to be made again from the archives, and running the scripts again costs too much, so the archive must have those words.
+
+## What is stored
+Only the first two options were ruled out by other tools' behaviour. That is as we recall their code, and was not tried.
+
+| record | why not |
+|---|---|
+| `conversion`, with the page's URL | pywb's indexer lists it as a capture of that URL. |
+| `resource`, under `urn:text:URL` | Indexers list it, so our CDXJ would differ from theirs, or have lines that are no pages. |
+| **`metadata`, of the type `application/warc-fields`** | Chosen. Failures are stored so already, and the tools pass over them. |
+
+The record has only the lines that the page's source lacks. So a page that a script merely takes over stores nothing, and no word of a source can be lost to a script that clears the page. A page that is loaded again gets another record, and the last one counts.
+
+The text is that of the page's own document once it has loaded, and of later states at the same address. What clicks reveal is mostly left out: a click may lead a router to another page, whose words a block must be able to hide.
+
+## How readers pass over it
+About thirty places read a crawl's entries. Teaching each a new kind would have failed with the next reader. Instead `archive.View` leaves those rows out for everybody, and only `View.Built` and thinning ask for them. The row by URL has a key behind all URLs, made of the page's offset. So a job finds all texts of its portion with one scan, and no lookup meets one.
+
+## What it does not do
+- A block on only the data that a script fetched does not hide the words. The page must be blocked.
+- An import of such a WARC passes over the records, since their offsets name another archive.
+- Crawls from before format 13 have none.
