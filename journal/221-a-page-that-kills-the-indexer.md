@@ -16,3 +16,5 @@ After one death the portion is read *carefully*: one page at a time, each announ
 The leader keeps this in memory only. A new leader may lose three more workers to a page that was not yet stored. Each such death also makes the crawl's next job wait four times as long, up to a day, which bounds a crawl with many such pages.
 
 `TestAPageThatKillsWorkersCostsThreeOfThemAndOnlyItsOwnWords` in `internal/faulttest` shows it.
+
+[242](242-what-a-search-has-not-read.md) later moved the careful reading into another process.

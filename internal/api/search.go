@@ -27,7 +27,8 @@ type SearchQuery struct {
 // SearchResults is a part of what a search has found.
 type SearchResults struct {
 	Total           int     `json:"total" doc:"Of all parts."`
-	UnindexedCrawls int     `json:"unindexed_crawls" doc:"Ended crawls whose pages may be missing from the hits."`
+	UnindexedCrawls int     `json:"unindexed_crawls" doc:"Crawls whose pages may be missing from the hits. The public is told only of ended ones."`
+	UnreadPages     int     `json:"unread_pages,omitempty" doc:"Pages whose text is missing or cut short, since it was too costly to read. The public is not told."`
 	IndexingStopped string  `json:"indexing_stopped,omitempty" doc:"Why some of those will stay missing, and what to do. The public is not told."`
 	Hits            []Hit   `json:"hits" nullable:"false"`
 	Next            *string `json:"next" doc:"The cursor of the next part, or null after the last."`

@@ -113,11 +113,12 @@ func (m searchModel) versions(collection string, isPublic bool) map[string][]tim
 }
 
 // wantFound checks that a search shows nothing hidden, and that it misses nothing unless it says so. It reports whether it was complete.
-func (n *newsroom) wantFound(target string, want map[string][]time.Time) bool {
+// So many crawls are in no collection, and must always count as unindexed.
+func (n *newsroom) wantFound(target string, want map[string][]time.Time, strays int) bool {
 	n.Helper()
 	found := n.find(target)
-	isComplete := found.UnindexedCrawls == 0
-	if found.Total > len(want) || isComplete && (found.Total != len(want) || len(found.Hits) != len(want)) {
+	isComplete := found.UnindexedCrawls == strays
+	if found.UnindexedCrawls < strays || found.Total > len(want) || isComplete && (found.Total != len(want) || len(found.Hits) != len(want)) {
 		n.Fatalf("%s counts %d and lists %d, but should have %v: %+v", target, found.Total, len(found.Hits), slices.Sorted(maps.Keys(want)), found.Hits)
 	}
 	for _, h := range found.Hits {
@@ -160,9 +161,10 @@ func (n *newsroom) searchAmongFaults(d *dice, steps int) {
 	m, oldDisk := searchModel{map[string]*savedCrawl{}, map[string]savedPage{}}, n.kv.Disk()
 	outlets, words := []*outlet{n.open(outlet{}), n.open(outlet{})}, map[string]string{}
 	judge := func() bool {
-		complete := n.wantFound("/library/news/search?q=notice&limit=7", m.versions("news", true))
-		complete = n.wantFound("/v1/collections/news/search?q=notice&sort=oldest&limit=9", m.versions("news", false)) && complete
-		return n.wantFound("/v1/search?q=notice&sort=newest", m.versions("", false)) && complete
+		complete := n.wantFound("/library/news/search?q=notice&limit=7", m.versions("news", true), 0)
+		complete = n.wantFound("/v1/collections/news/search?q=notice&sort=oldest&limit=9", m.versions("news", false), 0) && complete
+		strays := slices.DeleteFunc(slices.Collect(maps.Values(m.crawls)), func(c *savedCrawl) bool { return c.collection != "" })
+		return n.wantFound("/v1/search?q=notice&sort=newest", m.versions("", false), len(strays)) && complete
 	}
 	for step := range steps {
 		ids, o := slices.Sorted(maps.Keys(m.crawls)), pick(d, outlets...)

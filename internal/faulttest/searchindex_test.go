@@ -53,7 +53,7 @@ func TestACrawlInNoCollectionIsNotIndexed(t *testing.T) {
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		n.save("", n.write(n.open(outlet{}), map[string]string{"/a": "lead"}), "")
 		time.Sleep(time.Minute)
-		if found := n.find("/v1/search?q=lead"); found.Total+found.UnindexedCrawls != 0 || n.storedBytes(indexing.Prefix) != 0 {
+		if found := n.find("/v1/search?q=lead"); found.Total != 0 || found.UnindexedCrawls != 1 || !strings.Contains(found.IndexingStopped, "in no collection") || n.storedBytes(indexing.Prefix) != 0 {
 			t.Errorf("%+v", found)
 		}
 	})
@@ -314,7 +314,7 @@ func TestAPageThatKillsWorkersCostsThreeOfThemAndOnlyItsOwnWords(t *testing.T) {
 				isQuiet = true
 			}
 		}
-		if found := n.find(searchNews + "lead"); deaths != 3 || found.Total != 2 || found.UnindexedCrawls != 0 || strings.Contains(urlsOf(found), urls[1]) {
+		if found := n.find(searchNews + "lead"); deaths != 3 || found.Total != 2 || found.UnindexedCrawls != 0 || found.UnreadPages != 1 || strings.Contains(urlsOf(found), urls[1]) {
 			t.Errorf("after %d deaths: %+v", deaths, found)
 		}
 	})

@@ -65,12 +65,14 @@ type Results struct {
 	Hits      []Hit
 	Next      string           // the cursor of the next part, if there is one
 	Unindexed []UnindexedCrawl // of those that the viewer is shown
+	Unread    int              // pages, as in wire.Portion, whether or not the viewer is shown them
 }
 
 // An UnindexedCrawl is one of which the index lacks some pages.
 type UnindexedCrawl struct {
 	*wire.Member
-	In *wire.CollectionRecord
+	In        *wire.CollectionRecord
+	IsDamaged bool
 }
 
 // A Hit is a version, with one of its captures: the last that is shown within the dates that were asked for.
@@ -92,6 +94,7 @@ type source struct {
 
 	found     []candidate
 	unindexed []UnindexedCrawl
+	unread    int
 }
 
 // A candidate is a version with a capture that is shown. It is a hit if one of those lies within the dates.
@@ -131,6 +134,7 @@ func (e Engine) try(ctx context.Context, collections []Collection, r Request, pa
 	}
 	var all []candidate
 	for _, s := range sources {
+		results.Unread += s.unread
 		if results.Unindexed = append(results.Unindexed, s.unindexed...); all == nil {
 			all = s.found
 		} else {
@@ -225,11 +229,17 @@ func (s *source) findUnindexed(parts []*part) error {
 	for _, p := range parts {
 		portions = append(portions, p.portions...)
 	}
+	isDamaged := map[string]bool{}
+	for _, p := range portions {
+		if s.members.Counts(p) {
+			s.unread, isDamaged[p.Crawl] = s.unread+int(p.Unread), isDamaged[p.Crawl] || p.BesideDamage
+		}
+	}
 	for _, gap := range slices.CompactFunc(s.members.Gaps(portions), func(a, b segment.Gap) bool { return a.Crawl == b.Crawl }) {
 		if isShown, err := s.showsCrawl(gap.Crawl); err != nil {
 			return err
 		} else if isShown {
-			s.unindexed = append(s.unindexed, UnindexedCrawl{gap.Member, s.Record})
+			s.unindexed = append(s.unindexed, UnindexedCrawl{gap.Member, s.Record, isDamaged[gap.Crawl]})
 		}
 	}
 	return nil

@@ -127,7 +127,9 @@ type Portion struct {
 	Until int64 `protobuf:"varint,6,opt,name=until,proto3" json:"until,omitempty"`
 	// Zero unless it lacks imported revisits whose originals were missing. It is then the sum of the URLs of the
 	// members that had begun before its crawl ended. Once that sum is another, the originals are looked for again.
-	EarlierUrls int64 `protobuf:"varint,9,opt,name=earlier_urls,json=earlierUrls,proto3" json:"earlier_urls,omitempty"`
+	EarlierUrls  int64 `protobuf:"varint,9,opt,name=earlier_urls,json=earlierUrls,proto3" json:"earlier_urls,omitempty"`
+	Unread       int64 `protobuf:"varint,241,opt,name=unread,proto3" json:"unread,omitempty"`                                 // pages that were skipped, or whose text was cut short for its cost
+	BesideDamage bool  `protobuf:"varint,242,opt,name=beside_damage,json=besideDamage,proto3" json:"beside_damage,omitempty"` // the records just before or after it could not be read
 	// With either of these it has no offsets, and only some captures of another portion in its segment.
 	Source        string `protobuf:"bytes,7,opt,name=source,proto3" json:"source,omitempty"` // they are imported revisits whose originals lie in this crawl
 	Odd           bool   `protobuf:"varint,8,opt,name=odd,proto3" json:"odd,omitempty"`      // their URLs have passwords, or they are revisits of other URLs. So a search judges each by itself
@@ -212,6 +214,20 @@ func (x *Portion) GetEarlierUrls() int64 {
 		return x.EarlierUrls
 	}
 	return 0
+}
+
+func (x *Portion) GetUnread() int64 {
+	if x != nil {
+		return x.Unread
+	}
+	return 0
+}
+
+func (x *Portion) GetBesideDamage() bool {
+	if x != nil {
+		return x.BesideDamage
+	}
+	return false
 }
 
 func (x *Portion) GetSource() string {
@@ -313,7 +329,7 @@ type SearchJob struct {
 	Merge         []*SearchJob_Input     `protobuf:"bytes,3,rep,name=merge,proto3" json:"merge,omitempty"`
 	Portion       *Portion               `protobuf:"bytes,4,opt,name=portion,proto3" json:"portion,omitempty"`   // the worker may end it early
 	Manifest      *CollectionManifest    `protobuf:"bytes,5,opt,name=manifest,proto3" json:"manifest,omitempty"` // in which imported revisits find their originals
-	Careful       bool                   `protobuf:"varint,6,opt,name=careful,proto3" json:"careful,omitempty"`  // a worker has died of this portion, or during it: announce each page before reading it
+	Careful       bool                   `protobuf:"varint,6,opt,name=careful,proto3" json:"careful,omitempty"`  // a worker has died of this portion, or during it: announce each page, and read it in another process
 	Skip          []int64                `protobuf:"varint,7,rep,packed,name=skip,proto3" json:"skip,omitempty"` // the offsets of pages that have killed workers
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -617,7 +633,7 @@ const file_search_proto_rawDesc = "" +
 	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12\x1a\n" +
 	"\bversions\x18\x05 \x01(\x03R\bversions\x12\x1a\n" +
 	"\bcaptures\x18\x06 \x01(\x03R\bcaptures\x12\x12\n" +
-	"\x04made\x18\a \x01(\x03R\x04made\"\xd6\x01\n" +
+	"\x04made\x18\a \x01(\x03R\x04made\"\x95\x02\n" +
 	"\aPortion\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x12\n" +
 	"\x04urls\x18\x02 \x01(\x03R\x04urls\x12\x14\n" +
@@ -625,7 +641,9 @@ const file_search_proto_rawDesc = "" +
 	"\x05ended\x18\x04 \x01(\x03R\x05ended\x12\x12\n" +
 	"\x04from\x18\x05 \x01(\x03R\x04from\x12\x14\n" +
 	"\x05until\x18\x06 \x01(\x03R\x05until\x12!\n" +
-	"\fearlier_urls\x18\t \x01(\x03R\vearlierUrls\x12\x16\n" +
+	"\fearlier_urls\x18\t \x01(\x03R\vearlierUrls\x12\x17\n" +
+	"\x06unread\x18\xf1\x01 \x01(\x03R\x06unread\x12$\n" +
+	"\rbeside_damage\x18\xf2\x01 \x01(\bR\fbesideDamage\x12\x16\n" +
 	"\x06source\x18\a \x01(\tR\x06source\x12\x10\n" +
 	"\x03odd\x18\b \x01(\bR\x03odd\"v\n" +
 	"\vPageVersion\x12\x0e\n" +

@@ -26,7 +26,9 @@ import (
 const (
 	// mostJobs run in the whole cluster, apart from each tenant's first. So years of archives are indexed without swamping the store.
 	mostJobs = 32
-	// A merge of more than longBytes goes only to a worker's first runner, which leaves the other free for crawls that have just ended.
+	// A tenant has so many of a worker's three runners at most. So its slow PDFs leave one to other tenants.
+	mostJobsOnWorker = 2
+	// A merge of more than longBytes goes only to a worker's first runner, which leaves the others free for crawls that have just ended.
 	longBytes = 32 << 20
 	// cacheBytes hold the lists of members and of portions.
 	cacheBytes = 64 << 20
@@ -212,9 +214,11 @@ func (d *Dispatcher) dispatchLocked() {
 	if len(ready) == 0 {
 		return
 	}
-	jobs := map[string]int{}
-	for _, t := range d.running {
+	type share struct{ lease, tenant string }
+	jobs, onWorker := map[string]int{}, map[share]int{}
+	for r, t := range d.running {
 		jobs[t.Tenant]++
+		onWorker[share{r.lease, t.Tenant}]++
 	}
 	slices.SortStableFunc(d.idle, func(a, b *waiter) int { return cmp.Or(cmp.Compare(a.load, b.load), cmp.Compare(b.number, a.number)) })
 	hasNone := map[bool]bool{} // by whether a runner takes long jobs
@@ -223,24 +227,30 @@ func (d *Dispatcher) dispatchLocked() {
 		if hasNone[takesLong] {
 			return false
 		}
-		t := d.nextLocked(ready, jobs, takesLong)
-		if hasNone[takesLong] = t == nil; t == nil {
+		isLimited := false
+		t := d.nextLocked(ready, jobs, takesLong, func(tenant string) bool {
+			hasRoom := onWorker[share{w.lease, tenant}] < mostJobsOnWorker
+			isLimited = isLimited || !hasRoom
+			return hasRoom
+		})
+		if hasNone[takesLong] = t == nil && !isLimited; t == nil {
 			return false
 		}
 		t.agenda.start(t)
 		d.serial++
 		t.Name, d.running[w.runner], d.served[t.Tenant] = d.garbage.begin(t.agenda.collection.Id), t, d.serial
 		jobs[t.Tenant]++
+		onWorker[share{w.lease, t.Tenant}]++
 		w.job <- t.SearchJob
 		return true
 	})
 }
 
 // nextLocked returns the task whose turn it is, given how many jobs each tenant has running.
-func (d *Dispatcher) nextLocked(ready []*agenda, jobs map[string]int, takesLong bool) (next *task) {
+func (d *Dispatcher) nextLocked(ready []*agenda, jobs map[string]int, takesLong bool, hasRoom func(tenant string) bool) (next *task) {
 	for _, a := range ready {
 		i := slices.IndexFunc(a.due, func(t *task) bool { return takesLong || !t.isLong })
-		if i < 0 || len(d.running) >= mostJobs && jobs[a.collection.Tenant] > 0 {
+		if i < 0 || len(d.running) >= mostJobs && jobs[a.collection.Tenant] > 0 || !hasRoom(a.collection.Tenant) {
 			continue
 		}
 		if t := a.due[i]; next == nil || cmp.Or(

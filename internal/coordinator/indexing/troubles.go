@@ -20,8 +20,8 @@ const (
 // troubles are what has gone wrong with the jobs of one collection: by crawl, and for merges under "".
 //
 // Most workers that die during a job die of something else, but a page may have killed it. So that portion is read again
-// carefully: page by page, and each announced to the leader first. A page during which two more workers die is skipped.
-// So is a PDF during which the process that reads PDFs has ended three times. Other tenants' PDFs can end that process too.
+// carefully: page by page, each announced to the leader first, and read in the process that reads PDFs. A page is skipped once that
+// process has ended three times during it, since other tenants' PDFs can end it too. So is one during which two more workers die all the same.
 type troubles map[string]*trouble
 
 type trouble struct {

@@ -104,7 +104,7 @@ func New(cfg Config) *Server {
 		Owned: finder, AdminRules: adminRules, Limiters: limiters, Crawls: s.Crawls, Archives: s.Reading, Accounts: s.Admin,
 	})
 	s.Search = searching.New(searching.Config{
-		Ledger: cfg.Ledger, Store: cfg.Catalog.Store, Owned: finder, Limiters: limiters, Archives: s.Reading,
+		Ledger: cfg.Ledger, Catalog: cfg.Catalog, Owned: finder, Limiters: limiters, Archives: s.Reading,
 		Links: public.ReplayLinks{Origin: cfg.Public, Secret: cfg.Secret, OperatorToken: cfg.OperatorToken},
 	})
 	s.router = httpapi.Config{

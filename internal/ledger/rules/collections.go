@@ -160,6 +160,13 @@ func (s *Collections) Get(tenant, name string) (Collection, error) {
 	return s.describeCollection(record), nil
 }
 
+// Growing returns the crawls of the collection with an id that have records, and have yet to end.
+func (s *Collections) Growing(collection string) []string {
+	return slices.DeleteFunc(slices.Clone(s.unended[collection]), func(id string) bool {
+		return s.crawls.byID[id].head.GetPosition().GetArchiveBytes() == 0
+	})
+}
+
 func (s *Collections) describeCollection(record *wire.CollectionRecord) Collection {
 	if held := record.Before; held != nil { // Its index is being made again.
 		return Collection{record, held.Crawls, held.Bytes, held.First, held.Last}

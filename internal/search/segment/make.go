@@ -69,7 +69,10 @@ type making struct {
 	inHand    *semaphore.Weighted
 	built     map[int64][]index.Place // by the offsets of pages
 
+	first int64 // the offset of the first page
+
 	lacksOriginals atomic.Bool
+	unread         atomic.Int64
 
 	mu       sync.Mutex
 	drafts   map[string]*draft // by the keys of their rows
@@ -78,6 +81,8 @@ type making struct {
 }
 
 func (m Maker) make(ctx context.Context, job *wire.SearchJob) (*wire.Segment, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	manifest := func(context.Context, string) (*wire.CollectionManifest, error) { return job.Manifest, nil }
 	k := &making{
 		Maker: m, job: job, records: m.Index.Records(ctx, m.Archives).NeedingAll(), inHand: semaphore.NewWeighted(bytesInHand),
@@ -91,7 +96,7 @@ func (m Maker) make(ctx context.Context, job *wire.SearchJob) (*wire.Segment, er
 	if err != nil {
 		return nil, err
 	}
-	if k.portions[0].Until = until; !k.lacksOriginals.Load() {
+	if k.portions[0].Until, k.portions[0].Unread = until, k.unread.Load(); !k.lacksOriginals.Load() {
 		k.portions[0].EarlierUrls = 0
 	}
 	return m.write(ctx, job, k.contents())
@@ -135,12 +140,13 @@ func (k *making) readPages(ctx context.Context) (until int64, err error) {
 				return until, pages.Wait()
 			}
 			if k.built == nil { // The first page may begin before the portion does.
+				k.first = e.Offset
 				if k.built, err = view.Built(ctx, e.Offset, p.Until); err != nil {
 					return 0, err
 				}
 			}
 			if err := k.begin(ctx, pages, own, index.Decode(strings.Clone(row.Value)), kind); err != nil {
-				return 0, cmp.Or(pages.Wait(), err)
+				return 0, cmp.Or(pages.Wait(), k.blame(&e, err))
 			}
 			until = end
 		}
@@ -158,7 +164,9 @@ func (k *making) heldBytes() int64 {
 // So does any job for a PDF, which may take longer than a whole portion should.
 func (k *making) begin(ctx context.Context, pages *errgroup.Group, own *neighbours, e index.Entry, kind Kind) (err error) {
 	if kind == Gone || slices.Contains(k.job.Skip, e.Offset) {
-		k.add(e, kind, "", "")
+		if k.add(e, kind, "", ""); kind != Gone {
+			k.unread.Add(1)
+		}
 		return nil
 	}
 	weight := min(max(e.Length, e.Payload("").Length), bytesInHand)
@@ -183,7 +191,7 @@ func (k *making) begin(ctx context.Context, pages *errgroup.Group, own *neighbou
 			return err
 		}
 	} else if kind != PDF {
-		pages.Go(work)
+		pages.Go(func() error { return k.blame(&e, work()) })
 		return nil
 	}
 	return work()
@@ -216,12 +224,12 @@ func (k *making) readPage(ctx context.Context, e index.Entry, kind Kind, record 
 	if err != nil {
 		return err
 	}
-	if kind == PDF {
-		return k.readPDF(ctx, e, record, original, source)
-	}
 	added, err := k.records.Built(k.built[e.Offset])
 	if err != nil {
 		return err
+	}
+	if kind == PDF || k.job.Careful && k.Apart != nil {
+		return k.readApart(ctx, e, kind, record, original, source, added)
 	}
 	k.Compute(func(pause func()) {
 		if e.Title = cmp.Or(added.Title, e.Title); source != "" {
@@ -233,17 +241,27 @@ func (k *making) readPage(ctx context.Context, e index.Entry, kind Kind, record 
 	return nil
 }
 
-func (k *making) readPDF(ctx context.Context, e index.Entry, record, original []byte, source string) (err error) {
+// readApart has another process find a page's text.
+func (k *making) readApart(ctx context.Context, e index.Entry, kind Kind, record, original []byte, source string, added built.Text) (err error) {
 	var page pagetext.Page
+	find := k.Apart
+	if kind == PDF {
+		find = k.PDF
+	}
 	text := extract(record, original, func(response io.Reader) string {
-		page, err = k.PDF(ctx, response)
+		page, err = find(ctx, response)
 		return page.Text
 	})
 	if err != nil {
 		return &PageError{e.Offset, err}
 	}
-	e.Title = cmp.Or(page.Title, e.Title)
-	k.Compute(func(func()) { k.add(e, PDF, text, source) })
+	if kind == PDF || source != "" {
+		e.Title = cmp.Or(page.Title, e.Title)
+	}
+	if e.Title = cmp.Or(added.Title, e.Title); page.IsCut || kind == PDF && int64(max(len(record), len(original))) == RecordLimit(PDF) {
+		k.unread.Add(1)
+	}
+	k.Compute(func(func()) { k.add(e, kind, built.Join(text, added.Lines), source) })
 	return nil
 }
 

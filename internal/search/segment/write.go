@@ -30,6 +30,8 @@ type Maker struct {
 	Text func(response io.Reader) string
 	// Title does the same for an imported revisit, whose entry has none.
 	Title func(url string, response io.Reader) string
+	// Apart, unless it is nil, finds both for any page of a careful job, as PDF does. So no page can end this process.
+	Apart func(ctx context.Context, response io.Reader) (pagetext.Page, error)
 	// PDF finds both for a PDF. It waits for another process, so it is called outside Compute. Its error is not the PDF's fault.
 	PDF func(ctx context.Context, response io.Reader) (pagetext.Page, error)
 	// Announce is for a careful job. It is called with each page's offset before the page is read, and with -1 after the last.
@@ -43,7 +45,7 @@ func (m Maker) Do(ctx context.Context, job *wire.SearchJob) (*wire.Segment, erro
 	if job.Portion == nil {
 		return m.merge(ctx, job)
 	}
-	return m.make(ctx, job)
+	return m.makeAroundDamage(ctx, job)
 }
 
 func (m Maker) briefly(work func()) { m.Compute(func(func()) { work() }) }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/web/links"
@@ -19,7 +20,10 @@ const maxPageBytes = 4 << 20
 const plainType = "text/plain; charset=utf-8"
 
 // A Page is what a document says.
-type Page struct{ Title, Text string }
+type Page struct {
+	Title, Text string
+	IsCut       bool // It is a PDF that took too long to read.
+}
 
 // Options say what Extract reads. With the zero value, that is all of HTML and plain text.
 type Options struct {
@@ -28,24 +32,40 @@ type Options struct {
 	// PDFs, unless nil, reads those, in the turn of the Tenant.
 	PDFs   *pdftext.Reader
 	Tenant string
+	// Apart has the process of the PDFs read all other documents too, and whole. That is for one which may end a process.
+	Apart bool
+	// Pay, unless nil, is told how much CPU that process has spent.
+	Pay func(time.Duration)
 }
 
 // Extract takes a document whose content encoding has been undone. A broken one has as much text as can be read.
 // An error says nothing about the document: the context has ended, or the process for PDFs has failed.
 func Extract(ctx context.Context, content []byte, contentType string, o Options) (p Page, err error) {
 	if o.PDFs != nil && pdftext.IsPDF(content) {
-		raw, err := o.PDFs.Read(ctx, o.Tenant, content)
+		raw, err := o.ask(ctx, pdftext.Request{Content: content})
 		_, title := links.Text([]byte(strings.ReplaceAll(raw.Title, "\n", " ")), plainType)
 		_, text := links.Text([]byte(raw.Text), plainType)
-		return Page{title, text}, err
+		return Page{title, text, raw.IsCut}, err
 	}
 	content = content[:min(len(content), maxPageBytes)]
+	if o.Apart {
+		raw, err := o.ask(ctx, pdftext.Request{Content: content, IsPage: true, ContentType: contentType})
+		return Page{Title: raw.Title, Text: raw.Text}, err
+	}
 	if p.Title, p.Text = links.Text(content, contentType); o.Part != nil {
 		if page, isMarkup := links.Decode(content, contentType); isMarkup {
 			p.Text = o.Part.textIn(page, p.Text)
 		}
 	}
 	return p, nil
+}
+
+func (o Options) ask(ctx context.Context, request pdftext.Request) (pdftext.Document, error) {
+	doc, err := o.PDFs.Read(ctx, o.Tenant, request)
+	if o.Pay != nil {
+		o.Pay(doc.CPU)
+	}
+	return doc, err
 }
 
 // Saved is Extract for an HTTP response.

@@ -73,8 +73,8 @@ func TestAPartHasOnlyTheTextOfItsElements(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if got, err := Extract(t.Context(), []byte(page), "text/html", Options{Part: part}); err != nil || got != (Page{"мир & more", want}) {
-			t.Errorf("%s gives %q and %v, want %q", selector, got, err, want)
+		if got, err := Extract(t.Context(), []byte(page), "text/html", Options{Part: part}); err != nil || got != (Page{Title: "мир & more", Text: want}) {
+			t.Errorf("%s gives %#v and %v, want %#v", selector, got, err, want)
 		}
 	}
 	for _, bad := range []string{"", "main >", "a ~ b", "a:has(b)", ":not(a b)", strings.Repeat("a ", maxSelectorBytes)} {

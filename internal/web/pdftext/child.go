@@ -64,27 +64,41 @@ func serve() error {
 
 // A Request is what a Reader sends to its child. Package rpc needs it exported.
 type Request struct {
-	PDF       []byte
-	TimeLimit time.Duration
+	Content []byte
+	// IsPage says that the content is no PDF, and is for links.Text.
+	IsPage      bool
+	ContentType string
+	TimeLimit   time.Duration // set by the Reader
 }
 
 type engine struct{ pool pdfium.Pool }
 
 // Read fails only for reasons that are not the PDF's.
 func (e engine) Read(request Request, doc *Document) error {
+	spent := takeThread()
+	defer func() { doc.CPU = spent() }()
+	if request.IsPage {
+		doc.Title, doc.Text = links.Text(request.Content, request.ContentType)
+		return nil
+	}
 	instance, err := e.pool.GetInstance(time.Minute)
 	if err != nil {
 		return err
 	}
 	var text strings.Builder
-	limit := time.AfterFunc(request.TimeLimit, func() { _ = instance.Kill() })
+	done, killed := make(chan struct{}), make(chan struct{})
+	go func() { // A busy machine takes longer, and gives the same text.
+		defer close(killed)
+		awaitLimit(request.TimeLimit, spent, done)
+		_ = instance.Kill() // Closing would run more of PDFium, without a limit.
+	}()
 	defer func() {
 		_ = recover() // The library may panic once its instance has been killed.
-		if doc.Text = text.String(); limit.Stop() {
-			_ = instance.Kill() // Closing would run more of PDFium, without a limit.
-		}
+		doc.Text, doc.IsCut = text.String(), spent() >= request.TimeLimit
+		close(done)
+		<-killed
 	}()
-	opened, err := instance.OpenDocument(&requests.OpenDocument{File: &request.PDF})
+	opened, err := instance.OpenDocument(&requests.OpenDocument{File: &request.Content})
 	if err != nil {
 		return nil
 	}
@@ -92,13 +106,24 @@ func (e engine) Read(request Request, doc *Document) error {
 		doc.Title = strings.ToValidUTF8(title.Value[:min(len(title.Value), maxTitleBytes)], "")
 	}
 	pages, err := instance.FPDF_GetPageCount(&requests.FPDF_GetPageCount{Document: opened.Document})
-	for i, end := 0, time.Now().Add(request.TimeLimit); err == nil && i < pages.PageCount && text.Len() < links.MaxTextBytes && time.Now().Before(end); i++ {
+	for i := 0; err == nil && i < pages.PageCount && text.Len() < links.MaxTextBytes && spent() < request.TimeLimit; i++ {
 		// One broken page does not spoil the others.
 		if page, err := instance.GetPageText(&requests.GetPageText{Page: requests.Page{ByIndex: &requests.PageByIndex{Document: opened.Document, Index: i}}}); err == nil {
 			text.WriteString(hyphens.Replace(page.Text[:min(len(page.Text), links.MaxTextBytes)]) + "\n")
 		}
 	}
 	return nil
+}
+
+// awaitLimit returns once a clock that is no faster than real time has reached a limit, or done is closed.
+func awaitLimit(limit time.Duration, spent func() time.Duration, done <-chan struct{}) {
+	for spent() < limit {
+		select {
+		case <-done:
+			return
+		case <-time.After(max(limit-spent(), 10*time.Millisecond)):
+		}
+	}
 }
 
 // hyphens drops the marks that PDFium leaves where it has joined a word across two lines.

@@ -26,7 +26,7 @@ const (
 
 	// lanes is how many PDFs are read at once. Tenants that find all lanes taken get them in turn.
 	lanes = 4
-	// timeLimit is for one PDF, which keeps the text of the pages that were read by then.
+	// timeLimit is the CPU time for one PDF, which keeps the text of the pages that were read by then.
 	timeLimit = 30 * time.Second
 	// A child is ended if it has not answered after stuckTime, which includes its start, or has had no work for idleTime.
 	stuckTime, idleTime = 5 * time.Minute, 10 * time.Minute
@@ -38,7 +38,11 @@ func IsPDF(content []byte) bool {
 }
 
 // A Document is what a PDF says. Its lines and spaces are as PDFium gives them.
-type Document struct{ Title, Text string }
+type Document struct {
+	Title, Text string
+	IsCut       bool          // Its time ran out.
+	CPU         time.Duration // that it took
+}
 
 // A Reader starts its child with the first PDF, and another if that child has ended. It is safe for concurrent use.
 type Reader struct {
@@ -56,8 +60,8 @@ func NewReader() *Reader {
 }
 
 // Read finds nothing in a PDF that is broken, too large, or locked with a password. It fails only if the context or the child ends.
-func (r *Reader) Read(ctx context.Context, tenant string, pdf []byte) (Document, error) {
-	if len(pdf) > MaxBytes {
+func (r *Reader) Read(ctx context.Context, tenant string, request Request) (Document, error) {
+	if request.TimeLimit = r.timeLimit; len(request.Content) > MaxBytes {
 		return Document{}, nil
 	}
 	leave, err := r.enter(ctx, tenant)
@@ -73,7 +77,7 @@ func (r *Reader) Read(ctx context.Context, tenant string, pdf []byte) (Document,
 	go func() { // The turn lasts as long as the work, even if nobody waits for that any more.
 		defer leave()
 		defer r.lanes.Release(1)
-		done <- r.ask(Request{pdf, r.timeLimit}, &doc)
+		done <- r.ask(request, &doc)
 	}()
 	select {
 	case <-ctx.Done():

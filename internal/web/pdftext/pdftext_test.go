@@ -36,8 +36,8 @@ func TestAHostilePDFCostsOnlyItsOwnTenant(t *testing.T) {
 	good := pdfOf("BT /F 12 Tf 50 700 Td (The river rose) Tj ET")
 	readGood := func() {
 		t.Helper()
-		if doc, err := r.Read(t.Context(), "library", good); err != nil || doc != (Document{"Annual report", "The river rose\n"}) {
-			t.Fatalf("a good PDF gives %q and %v", doc, err)
+		if doc, err := r.Read(t.Context(), "library", Request{Content: good}); err != nil || doc.CPU <= 0 || doc != (Document{"Annual report", "The river rose\n", false, doc.CPU}) {
+			t.Fatalf("a good PDF gives %+v and %v", doc, err)
 		}
 	}
 	readGood()
@@ -45,13 +45,16 @@ func TestAHostilePDFCostsOnlyItsOwnTenant(t *testing.T) {
 	bomb := pdfOf(many, many, many, many, many, many, "0 0 1 1 re f") // a million million rectangles
 	for name, limit := range map[string]time.Duration{"time": 50 * time.Millisecond, "memory": time.Minute} {
 		r.timeLimit = limit
-		if doc, err := r.Read(t.Context(), "vandal", bomb); err != nil || strings.TrimSpace(doc.Text) != "" {
-			t.Errorf("past the limit of %s, a PDF gives %q and %v", name, doc, err)
+		if doc, err := r.Read(t.Context(), "vandal", Request{Content: bomb}); err != nil || strings.TrimSpace(doc.Text) != "" || name == "time" && (!doc.IsCut || doc.CPU < limit) {
+			t.Errorf("past the limit of %s, a PDF gives %+v and %v", name, doc, err)
 		}
 	}
 	r.timeLimit = time.Minute
-	if doc, err := r.Read(t.Context(), "vandal", []byte("%PDF-1.4 and no more")); err != nil || doc != (Document{}) {
-		t.Errorf("a broken PDF gives %q and %v", doc, err)
+	if doc, err := r.Read(t.Context(), "vandal", Request{Content: []byte("%PDF-1.4 and no more")}); err != nil || doc != (Document{CPU: doc.CPU}) {
+		t.Errorf("a broken PDF gives %+v and %v", doc, err)
+	}
+	if doc, err := r.Read(t.Context(), "vandal", Request{Content: []byte("<title>A</title><p>b"), IsPage: true, ContentType: "text/html"}); err != nil || doc.Title+doc.Text != "Ab" {
+		t.Errorf("a page gives %+v and %v", doc, err)
 	}
 
 	leave, _ := r.enter(t.Context(), "vandal")
@@ -66,7 +69,7 @@ func TestAHostilePDFCostsOnlyItsOwnTenant(t *testing.T) {
 	}
 
 	first.process.Process.Kill()
-	if _, err := r.Read(t.Context(), "library", good); err == nil || r.child != nil {
+	if _, err := r.Read(t.Context(), "library", Request{Content: good}); err == nil || r.child != nil {
 		t.Errorf("the child's death gives %v, and must not pass for an empty PDF", err)
 	}
 }

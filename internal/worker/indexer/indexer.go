@@ -26,8 +26,10 @@ import (
 )
 
 const (
-	// runners is how many jobs a worker does at once. The leader gives long ones only to the first.
-	runners = 2
+	// runners is how many jobs a worker does at once. The leader gives long ones only to the first, and no tenant all.
+	runners = 3
+	// The process that reads PDFs is taken to need so much for one: a little, and a multiple of its size.
+	leastApartBytes, apartFactor = 16 << 20, 8
 	// A job may hold leastBytes of texts however short of memory the worker is, and has no use for more than mostBytes.
 	leastBytes, mostBytes = 2 << 20, 96 << 20
 	// cacheBytes of index blocks are kept for one job.
@@ -107,12 +109,27 @@ func (r runner) do(ctx context.Context, job *wire.SearchJob) (_ *wire.Segment, e
 	account := r.Memory.Open(tenant, nil)
 	defer account.Close()
 
+	var findApart func(context.Context, io.Reader) (pagetext.Page, error)
+	inOtherProcess := func(all bool) func(context.Context, io.Reader) (pagetext.Page, error) {
+		return func(ctx context.Context, response io.Reader) (pagetext.Page, error) {
+			stalled.Stop() // That process has its own limits.
+			defer stalled.Reset(patience)
+			queue.Meter.Wait(ctx)
+			charge := account.Charge(memory.Elastic, leastApartBytes)
+			defer charge.Withdraw()
+			return pagetext.Saved(ctx, &charging{Reader: response, charge: charge}, pagetext.Options{PDFs: r.PDFs, Tenant: tenant, Apart: all, Pay: func(cpu time.Duration) {
+				queue.Meter.Charge(cpu)
+				r.CPU.Seat(queue).Pay(cpu)
+			}})
+		}
+	}
+	if r.PDFs != nil {
+		findApart = inOtherProcess(true)
+	}
 	return segment.Maker{
 		Store: r.Store, Index: archive.NewIndex(r.Store, cacheBytes), Archives: r.quietArchive,
 		Text: pagetext.Of, Title: pagetext.Title, Hold: holder(account),
-		PDF: func(ctx context.Context, response io.Reader) (pagetext.Page, error) {
-			return pagetext.Saved(ctx, response, pagetext.Options{PDFs: r.PDFs, Tenant: tenant})
-		},
+		PDF: inOtherProcess(false), Apart: findApart,
 		Compute: func(work func(pause func())) {
 			queue.Meter.Wait(ctx)
 			seat := r.CPU.Seat(queue)
@@ -126,6 +143,20 @@ func (r runner) do(ctx context.Context, job *wire.SearchJob) (_ *wire.Segment, e
 			return err
 		},
 	}.Do(ctx, job)
+}
+
+// A charging reader charges for the memory that another process will need for what it has read.
+type charging struct {
+	io.Reader
+	charge *memory.Charge
+	read   int64
+}
+
+func (c *charging) Read(data []byte) (int, error) {
+	n, err := c.Reader.Read(data)
+	c.read += int64(n)
+	c.charge.Resize(leastApartBytes + apartFactor*c.read)
+	return n, err
 }
 
 // quietArchive tells nobody of damage. A job that meets any only fails, and leaves the verdict to the checks of fixity.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/archive/collection"
+	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/coordinator/public"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/coordinator/server/owned"
@@ -19,7 +20,6 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/search"
 	"github.com/harborlight/fairshare/internal/search/segment"
-	"github.com/harborlight/fairshare/internal/store"
 )
 
 // mostCollections is as many as one tenant can have.
@@ -27,9 +27,9 @@ const mostCollections = 1000
 
 // Config is all that a Service needs.
 type Config struct {
-	Ledger *ledger.Ledger
-	Store  store.Store
-	Links  public.ReplayLinks
+	Ledger  *ledger.Ledger
+	Catalog catalog.Catalog
+	Links   public.ReplayLinks
 
 	Owned    owned.Finder
 	Limiters *httpapi.Limiters
@@ -48,7 +48,7 @@ type Service struct {
 
 // New returns a Service.
 func New(cfg Config) *Service {
-	return &Service{cfg, search.NewEngine(cfg.Store), public.NewBlocks(cfg.Ledger)}
+	return &Service{cfg, search.NewEngine(cfg.Catalog.Store), public.NewBlocks(cfg.Ledger)}
 }
 
 // AddRoutes has a router serve this package's part of the API.
@@ -59,7 +59,7 @@ func (s *Service) AddRoutes(r *httpapi.Router) {
 		Shows: shows, Work: httpapi.Search, Details: details,
 		Summary: "Find words in the pages and PDFs of a collection's ended crawls"}, s.searchCollection)
 	httpapi.Add(r, httpapi.Route{ID: "search", Access: httpapi.Reader, Method: http.MethodGet, Path: "/v1/search",
-		Shows: shows, Work: httpapi.Search, Details: details + " A crawl that is in no collection is not searched.",
+		Shows: shows, Work: httpapi.Search, Details: details + " A crawl that is in no collection is not searched, and counts in unindexed_crawls.",
 		Summary: "Find words in all of a tenant's collections"}, s.searchAll)
 }
 
@@ -90,7 +90,11 @@ func (s *Service) searchAll(ctx context.Context, caller httpapi.Caller, in *allI
 	} else if len(all) == 2*mostCollections {
 		return nil, httpapi.Invalid("query.tenant", "the cluster has too many collections to search at once; name a tenant")
 	}
-	return httpapi.ReplyWith(s.search(ctx, caller, all, in.SearchQuery))
+	results, err := s.search(ctx, caller, all, in.SearchQuery)
+	if err == nil {
+		err = s.noteStrays(ctx, caller, caller.ListsFor(in.Tenant), &results)
+	}
+	return httpapi.ReplyWith(results, err)
 }
 
 func (s *Service) search(ctx context.Context, caller httpapi.Caller, among []ledger.Collection, query api.SearchQuery) (api.SearchResults, error) {
@@ -98,6 +102,7 @@ func (s *Service) search(ctx context.Context, caller httpapi.Caller, among []led
 	if wrong, ok := errors.AsType[*search.ParamError](err); ok {
 		return api.SearchResults{}, httpapi.Invalid("query."+wrong.Name, "%s", wrong.Message)
 	}
+	unended := s.unended(among)
 	var collections []search.Collection
 	for _, c := range among {
 		collections = append(collections, s.blocks.SignedIn(ctx, c.Record, s.cfg.Archives.Captures(c)))
@@ -118,7 +123,7 @@ func (s *Service) search(ctx context.Context, caller httpapi.Caller, among []led
 	for i, h := range found.Hits {
 		results.Hits[i].Crawl = h.Crawl
 	}
-	results.IndexingStopped = s.whyStopped(found.Unindexed)
+	results.UnindexedCrawls, results.UnreadPages, results.IndexingStopped = countUnindexed(unended, found), found.Unread, s.whyStopped(found.Unindexed)
 	return results, nil
 }
 
@@ -144,6 +149,8 @@ func (s *Service) whyStopped(unindexed []search.UnindexedCrawl) string {
 			return "the cluster's store is nearly full, and search indexes give way to crawls; ask the operator for more room"
 		case c.Urls > segment.MostURLs && c.In.Search != api.SearchAlways:
 			return fmt.Sprintf("crawl %s has over ten million URLs; to index it, set the search of the collection %s to always", c.Crawl, c.In.Name)
+		case c.IsDamaged:
+			return fmt.Sprintf("some pages of crawl %s are damaged; they are indexed within an hour of its repair", c.Crawl)
 		}
 	}
 	return ""
