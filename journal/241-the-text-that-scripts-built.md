@@ -4,7 +4,7 @@
 All 31 pages of the lab's single-page application had no text, so no search found them. Only the browser knows their words. The search index must be able to be made again from the archives, and running the scripts again costs too much, so the archive must have those words.
 
 ## What is stored
-Only the first two options were ruled out by other tools' behaviour. That is as we recall their code, and was not tried.
+The first two options were not tried, and their reasons are as we recall those tools. With the third, cdxj-indexer, pywb and jwarc each list just the 28 captures of a crawl that has 13 such records.
 
 | record | why not |
 |---|---|
