@@ -225,6 +225,9 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 208 | [One load for each page](208-one-load-for-each-page.md) |
 | 209 | [Lists of thousands of batches](209-long-lists.md) |
 | 244 | [Which calls are a list's batches](244-which-calls-are-batches.md) |
+| 230 | [A crawl learns once](230-a-crawl-learns-once.md) |
+| 231 | [A sample of advertising](231-a-sample-of-advertising.md) |
+| 232 | [What a page gives its scripts](232-what-a-page-gives-its-scripts.md) |
 | 220 | [A search index whose segments know no members](220-segments-that-know-no-members.md) |
 | 221 | [A page that kills the job that indexes it](221-a-page-that-kills-the-indexer.md) |
 | 222 | [What indexing and searching cost](222-what-searching-costs.md) |

@@ -37,6 +37,7 @@ const (
 type class struct {
 	sought map[uint16]int8            // by each of the names: its pages in a row that have found nothing. It is nil until a page has been rendered
 	values map[uint16]map[uint16]int8 // likewise, by each of those that is a data attribute, and by its value
+	given  givenValues
 
 	queue []*wire.RenderPage
 	open  int // but for those that have stepped aside
@@ -127,7 +128,7 @@ func (q *Queue) wanted(page *wire.RenderPage) bool {
 }
 
 func (q *Queue) wantedIn(c *class, page *wire.RenderPage) bool {
-	return page.Steps > 0 || c.fruitless < CloseAfter || q.certain(page) || c.seeks(page) || c.advertises && Document(page).IsSeed()
+	return page.Steps > 0 || c.fruitless < CloseAfter || q.certain(page) || c.seeks(page) || c.given.wants(page.Names) || c.advertises && Document(page).IsSeed()
 }
 
 // seeks reports whether a page has a name that the class's scripts look for, and that may yet lead to something.
@@ -154,7 +155,8 @@ func (c *class) samples(name, value uint16) bool {
 
 // namesToKeep saves a waiting page's memory, once it is known which of its names matter.
 func (q *Queue) namesToKeep(page *wire.RenderPage) (kept crawl.Names) {
-	sought := q.classOf(page).sought
+	c := q.classOf(page)
+	sought := c.sought
 	matters := func(name uint16) bool {
 		_, ok := sought[name]
 		return (ok || sought == nil) && q.crawl.Spec().Render == crawl.RenderAuto
@@ -169,6 +171,11 @@ func (q *Queue) namesToKeep(page *wire.RenderPage) (kept crawl.Names) {
 			kept = kept.WithPair(name, value)
 		}
 	}
+	for name, value := range crawl.Names(page.Names).Given() {
+		if c.given.isOpen(name, value) && q.crawl.Spec().Render == crawl.RenderAuto {
+			kept = kept.WithGiven(name, value)
+		}
+	}
 	return kept
 }
 
@@ -177,7 +184,7 @@ func (q *Queue) noteSought(page *wire.RenderPage, names crawl.Names) {
 	if q.names > q.bound(maxSought) {
 		q.names = 0
 		for _, c := range q.byKey {
-			c.sought, c.values, c.fruitless = nil, nil, 0
+			c.sought, c.values, c.given, c.fruitless = nil, nil, nil, 0
 		}
 	}
 	c := q.classOf(page)
@@ -254,6 +261,7 @@ func (q *Queue) judge(page *wire.RenderPage) {
 	} else if !q.certain(page) {
 		c.spare = 0
 	}
+	q.judgeGiven(c, page.Names, page.Found)
 	for name := range crawl.Names(page.Names).All() {
 		if fruitless, ok := c.sought[name]; ok && page.Found {
 			c.sought[name] = 0

@@ -22,7 +22,7 @@ func (q *Queue) warnOfPassedOver(c *class, page *wire.RenderPage) {
 	if c.passedOver == 0 {
 		return
 	}
-	if !c.seeks(page) {
+	if !c.seeks(page) && !c.given.explains(page.Names) {
 		q.crawl.Warn(crawl.WarnNotRendered, c.passedOver, c.example)
 	}
 	q.setPassedOver(c, 0, "")

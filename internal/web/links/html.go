@@ -100,7 +100,8 @@ type htmlScanner struct {
 	scripts    uint64   // see Summary.Scripts
 	cues       []uint64 // the outlines of their names, once each
 	named      []span   // the values of the first maxRefs class and id attributes
-	data       []datum  // the first data attributes with short values
+	data       []datum  // the first data attributes
+	givers     []giver  // see given.go
 	shown      int      // characters that a browser shows before any script has run, counted up to littleText
 }
 
@@ -360,7 +361,7 @@ func (s *htmlScanner) attributes(at int, t *tag) (end int, closed bool) {
 			s.posts = s.posts || equalFold(name, "method") && equalFold(value.in(text), "post")
 			isLazy = hasPrefixFold(name, "on")
 			s.hasHandler = s.hasHandler || isLazy && hasWord(name, "onclick", "onchange", "oninput", "ontoggle", "onload")
-		} else if len(s.data) < maxDataSeen && len(value.in(text)) <= maxChoiceBytes {
+		} else if len(s.data) < maxDataSeen {
 			s.data = append(s.data, datum{span{int32(start), int32(start + len(name))}, value})
 		}
 		if isLazy || isDirective(name) {

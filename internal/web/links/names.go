@@ -36,7 +36,7 @@ func (s *NameSet) add(long uint64) {
 	}
 }
 
-func shortHash(long uint64) uint16 { return min(uint16(long^long>>32), crawl.PairMark-1) }
+func shortHash(long uint64) uint16 { return min(uint16(long^long>>32), crawl.GivenMark-1) }
 
 // A datum is a data attribute.
 type datum struct{ name, value span }
@@ -58,13 +58,21 @@ func hashWord(text []byte) uint16 {
 	return shortHash(hash)
 }
 
+// hashChoice is hashWord, but tells a count of nothing from other numbers, and a long text from none.
+func hashChoice(value []byte) uint16 {
+	if kind := kindOf(value); kind == kindZero || kind == kindNumber || len(value) > maxChoiceBytes {
+		return kind
+	}
+	return hashWord(value)
+}
+
 // withData appends the page's data attributes.
 func (s *htmlScanner) withData(names crawl.Names) crawl.Names {
 	var seen [maxData][2]uint16
 	count := 0
 next:
 	for _, d := range s.data {
-		pair, values := [2]uint16{hashWord(d.name.in(s.text)), hashWord(d.value.in(s.text))}, 0
+		pair, values := [2]uint16{hashWord(d.name.in(s.text)), hashChoice(d.value.in(s.text))}, 0
 		for _, other := range seen[:count] {
 			if other[0] == pair[0] {
 				if values++; other == pair || values == maxValues {
@@ -93,5 +101,5 @@ func (s *htmlScanner) names() crawl.Names {
 			set.Add(value.in(s.text))
 		}
 	}
-	return s.withData(set.Names)
+	return s.withGiven(s.withData(set.Names))
 }
