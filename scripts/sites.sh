@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Builds seven sites with real programs, each with 12 articles or as many as you say, and prints their folder:
+# Builds eight sites with real programs, each with 12 articles or as many as you say, and prints their folder:
 #   FAIRSHARE_SITES=$(scripts/sites.sh) go test ./lab/sites
 #   go run ./lab/cmd/lab sites serve $(scripts/sites.sh 100)
 # It needs Debian 12, Node with npm, and php-cli, php-gd, php-intl, php-mbstring, php-sqlite3 and php-xml.
@@ -34,7 +34,7 @@ if [[ $(cat "$out/built" 2>/dev/null) != "$recipe" ]]; then
 	npm ci --ignore-scripts --prefer-offline --no-audit --no-fund --loglevel=error >&2
 	wait $!
 	builds=()
-	for site in blog wiki generator manual app reference map; do
+	for site in blog wiki generator manual app news reference map; do
 		build $site >&2 &
 		builds+=($!)
 	done

@@ -186,9 +186,7 @@ func (a *auditor) measureCost(r *Report) {
 	for _, p := range a.Usage.Processes {
 		r.Cost.CPUSeconds[p.Role] += p.CPU.Seconds()
 		r.Cost.PeakRSS[p.Role] = max(r.Cost.PeakRSS[p.Role], p.PeakRSS)
-		if p.Role != record.Renderer { // whose price is reported apart
-			total += p.CPU.Seconds()
-		}
+		total += p.CPU.Seconds()
 		if p.Role == record.Coordinator {
 			r.Cost.BusiestCoordinator = max(r.Cost.BusiestCoordinator, p.CPU.Seconds()/a.End.Seconds())
 		}

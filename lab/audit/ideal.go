@@ -13,7 +13,12 @@ import (
 // hasIdeal reports whether the plan alone says how long the crawl should take.
 func (s *story) hasIdeal() bool {
 	return s.predictable() && !s.site.Dead() && s.site.Registry == 0 && s.Plan.MustEnd() && s.Plan.MaxFrontier == 0 && len(s.Plan.Actions) == 0 &&
-		s.Plan.How != workload.Retry && !s.Plan.Impatient() && !s.Skipped
+		s.Plan.How != workload.Retry && !s.Plan.Impatient() && !s.Skipped && !s.isRendered()
+}
+
+// isRendered reports whether the crawl also waits for a browser, of which ideal knows nothing.
+func (s *story) isRendered() bool {
+	return s.auditor.Workload.Cluster.Renderers > 0 && s.site.Scripts+s.site.Built > 0
 }
 
 // ideal is how long the crawl would take if nothing held it back but its own politeness, and the

@@ -31,7 +31,7 @@ func (v Verdict) String() string {
 // Judge compares a WARC file with the reading.
 func (r Reading) Judge(warc string) (Verdict, error) {
 	good, err := readArchive(warc)
-	isGood := func(url string) bool { return good[url] }
+	isGood := func(url string) bool { return good[withoutRouterHash(url)] }
 	v := Verdict{Archived: len(good)}
 	for page, urls := range r {
 		if document, _, _ := strings.Cut(page, "#"); good[document] {
@@ -43,6 +43,12 @@ func (r Reading) Judge(warc string) (Verdict, error) {
 	asked := r.URLs()
 	v.Asked, v.Missing = len(asked), slices.DeleteFunc(asked, isGood)
 	return v, err
+}
+
+// withoutRouterHash drops what Next.js adds to keep caches apart. A static site ignores that, and so do replay tools.
+func withoutRouterHash(url string) string {
+	url, _, _ = strings.Cut(url, "?_rsc=")
+	return url
 }
 
 // readArchive tells, for each URL in a WARC file, whether it has a response that is no error.
@@ -59,6 +65,7 @@ func readArchive(warc string) (map[string]bool, error) {
 		}
 		if block, ok := r.WarcRecord.Block().(gowarc.HttpResponseBlock); ok {
 			target := strings.Trim(r.WarcRecord.WarcHeader().Get(gowarc.WarcTargetURI), "<>") // as Wget writes it
+			target = withoutRouterHash(target)
 			good[target] = good[target] || block.HttpStatusCode() < http.StatusBadRequest
 		}
 		r.Close()

@@ -110,6 +110,19 @@ const programs = {
     return [["/", all[0].title], ...pages(a => `/sightings/${a.id}`)];
   },
 
+  // A static export of Next.js. Each article fetches its own comment, and each page prefetches its links under a hash of its own.
+  news() {
+    fs.cpSync("news", `${source}/app`, {recursive: true});
+    write(`${source}/app/articles.json`, all);
+    write(`${source}/next.config.js`, "module.exports = " + JSON.stringify({output: "export", trailingSlash: true, experimental: {cpus: 2}}));
+    process.env.NEXT_TELEMETRY_DISABLED = "1";
+    run(`${modules}/.bin/next`, "build", "--no-lint");
+    fs.cpSync(`${source}/out`, host, {recursive: true});
+    all.forEach(a => write(`${host}/comments/${a.id}.json`, {text: `A comment on walk ${a.id}.`}));
+    pictures(`${host}/pictures`);
+    return [["/", "Notes from the shore"], ...pages(a => `/${a.id}/`)];
+  },
+
   // Swagger UI: a single-page application that we did not write.
   reference() {
     for (const name of ["swagger-ui.css", "swagger-ui-bundle.js"]) copy(`swagger-ui-dist/${name}`, `${host}/${name}`);
