@@ -144,3 +144,20 @@ func TestARatingFormIsNotSentAsAPager(t *testing.T) {
 		t.Errorf("it has rated the article: %q", sent)
 	}
 }
+
+func TestALongListOfPostbacksThatIsWholeWarnsOfNothing(t *testing.T) {
+	const pages = 120
+	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
+		if at, _ := strconv.Atoi(r.FormValue("to")); r.URL.Path == "/" {
+			fmt.Fprintf(w, `<!DOCTYPE html><form method=post id=f><input type=hidden name=to><script>function back(to) { f.to.value = to; f.submit() }</script><p><a href=/paper/%d>Paper</a></p>`, at)
+			if at < pages-1 {
+				fmt.Fprintf(w, `<div><a href="javascript:back(%d)">Next</a></div>`, at+1)
+			}
+		}
+	})
+	request := localtest.Hasty("http://a.test/")
+	request.Posts = new(crawl.PostsAll)
+	if done := web.Finished(t, request); len(web.take("GET a.test/paper/")) != pages || warns(done, crawl.WarnClickWithheld) {
+		t.Errorf("it saved %d URLs, and warned of %+v", done.Progress.Saved, done.Warnings)
+	}
+}

@@ -11,6 +11,7 @@ import (
 	_ "embed"
 	"hash/crc32"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/chromedp/cdproto/cdp"
@@ -153,9 +154,10 @@ func (r *reader) turnPage(c *control, f *form) {
 		r.requests.beginClick(nil)
 		r.take(r.look(), false)
 	}
+	c.done = c.done || !slices.Contains(r.present, c) // The new page has another control in its place.
 }
 
-// hasNewText reports whether a frame shows a text for the first time. The last page of a list may still offer a next one.
+// hasNewText reports whether a frame shows its text and links for the first time. The last page of a list may still offer a next one.
 func (r *reader) hasNewText(f *frame) bool {
 	var text string
 	r.evaluateIn(f.context, "__fairshare.text()", &text)

@@ -25,5 +25,6 @@
     addEventListener("submit", onSubmit);
   };
   tools.takeForm = () => ((expected = false), submitted);
-  tools.text = () => real(document, "body")?.innerText ?? "";
+  // text has the links too, since the pages of a gallery differ in nothing else.
+  tools.text = () => [real(document, "body")?.innerText, ...[...real(document, "links")].map((a) => a.href).filter((url) => /^http/.test(url))].join();
 }
