@@ -234,6 +234,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 234 | [A crawl of a list keeps the links that are out of scope](234-links-out-of-scope-are-kept.md) |
 | 241 | [The text that scripts built is a record that is no capture](241-the-text-that-scripts-built.md) |
 | 242 | [What a search has not read, and who pays for reading](242-what-a-search-has-not-read.md) |
+| 236 | [A frontier's keys begin with their domain's bucket](236-buckets-in-keys.md) |
 | [205](205-a-backlog-takes-pages-back.md) | A backlog takes back the pages of a crawl that leaves |
 | 238 | [A backlog's copies, depths and secrets](238-backlogs-copies-depths-and-secrets.md) |
 

@@ -22,11 +22,12 @@ const (
 
 // The flags of a checkpoint.
 const (
-	spilledFlag = 1 << iota
-	lapsFlag    // it has the filed links, and may have shelves. None before format 8 has
-	alignedFlag // see keying.scattered
-	outsideFlag // it has the outside tree. None before format 13 has
-	allFlags    = 1<<iota - 1
+	spilledFlag  = 1 << iota
+	lapsFlag     // it has the filed links, and may have shelves. None before format 8 has
+	alignedFlag  // see keying.scattered
+	outsideFlag  // it has the outside tree and the scope tree. None before format 13 has
+	bucketedFlag // see keying.bucketed
+	allFlags     = 1<<iota - 1
 )
 
 // frameBytes of a commit are compressed at a time.
@@ -352,6 +353,9 @@ func (c *PendingCommit) flags() int {
 	}
 	if !c.f.hasher.scattered {
 		flags |= alignedFlag
+	}
+	if c.f.hasher.bucketed {
+		flags |= bucketedFlag
 	}
 	return flags
 }

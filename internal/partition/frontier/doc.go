@@ -40,7 +40,7 @@
 // window round the ring of all hosts. The merger keeps the runs few.
 //
 // A crawl with lists of seeds is always spilled. Its sieve reads the lists first, and
-// keeps the scope that they define in the seen tree: see lists.go. A host's record also
+// keeps the scope that they define in the seen-set: see lists.go. A host's record also
 // says how much has been saved of it, and so stays after its last URL.
 // Until every seed has an outcome, it keeps the links that are out of scope in a further tree: see outside.go.
 //

@@ -18,8 +18,6 @@ type domainState struct {
 	charged Usage // in the epoch of its last edit
 }
 
-func (f *Frontier) domainID(name string) uint64 { return f.hasher.hostID([]byte("domain " + name)) }
-
 // Charge adds to the usage of an item's host and domain. The item must be taken, and not yet done.
 func (f *Frontier) Charge(item Item, used Usage) {
 	f.mu.Lock()
@@ -29,7 +27,7 @@ func (f *Frontier) Charge(item Item, used Usage) {
 	f.markEdited(h)
 
 	if h.domainID == 0 {
-		h.domainID = f.domainID(crawl.RegisteredDomain(h.name))
+		h.domainID = f.hasher.domainID(crawl.RegisteredDomain(h.name))
 	}
 	d := f.host(h.domainID)
 	if d.edited != f.epoch {
@@ -65,7 +63,7 @@ func (f *Frontier) Used(host string) Usage {
 func (f *Frontier) OpenDomain(name string) Domain {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	d := f.host(f.domainID(name))
+	d := f.host(f.hasher.domainID(name))
 	d.name, d.pinned = name, true
 	if d.whole = d.whole || len(f.trees[hostsTree]) == 0; !d.whole {
 		f.window.unreadDomains = append(f.window.unreadDomains, d.id)

@@ -25,6 +25,44 @@ func TestKeysOfEarlierFormatsStayWhatTheyWere(t *testing.T) {
 	}
 }
 
+func TestKeysOfFormat12StayWhatTheyWere(t *testing.T) {
+	if got, want := someKeys(keying{secret: secret{1, 2, 3}}), "a4d189d721c82a96 d3f4579e192aa3c4 {a4d18981cba1dd51 b6edd7c19487c1f1} {d32cd561a3 34170239db5b6d68}"; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
+func TestKeysWithBucketsStayWhatTheyWere(t *testing.T) {
+	if got, want := someKeys(keying{secret: secret{1, 2, 3}, bucketed: true}), "289189d721c82a96 28b4579e192aa3c4 {28918981cba1dd51 b6edd7c19487c1f1} {288000d32cd561a3 34170239db5b6d68}"; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
+func someKeys(k keying) string {
+	h := k.newHasher()
+	return fmt.Sprintf("%x %x %x %x", h.hostID([]byte("www.example.org")), h.domainID("example.org"),
+		h.fingerprint([]byte("https://www.example.org/a")), h.scopeFingerprint([]byte("example.org")))
+}
+
+func TestAllKeysOfADomainShareABucketAndDomainsFillAllBuckets(t *testing.T) {
+	h, domains := newKeying().newHasher(), map[uint64]int{}
+	for n := range 100 << bucketBits {
+		domain := fmt.Sprintf("site%d.%s", n, []string{"org", "co.uk", "github.io"}[n%3])
+		bucket := h.domainID(domain) & bucketMask
+		keys := []uint64{h.hostID([]byte(domain)), h.hostID([]byte("a.b." + domain)), h.hostOf([]byte("http://c." + domain + ":81/"))}
+		post := crawl.Entry{URL: "https://www." + domain + "/form", Details: crawl.Details("").With(crawl.Method, "POST")}
+		keys = append(keys, h.fingerprint([]byte("http://"+domain+":81/a?b=/c")).hi, h.fingerprint([]byte(post.Key())).hi)
+		for _, seedKey := range []string{domain, "www." + domain + ":81/news/", "https://www." + domain + "/a"} {
+			keys = append(keys, h.scopeFingerprint([]byte(seedKey)).hi)
+		}
+		if domains[bucket]++; slices.ContainsFunc(keys, func(hi uint64) bool { return hi&bucketMask != bucket }) {
+			t.Fatalf("%s is in bucket %x, and has the keys %x", domain, bucket, keys)
+		}
+	}
+	if counts := slices.Collect(maps.Values(domains)); len(counts) != 1<<bucketBits || slices.Max(counts) > 200 {
+		t.Errorf("%d buckets are used, and the fullest has %d domains", len(counts), slices.Max(counts))
+	}
+}
+
 func TestFiledWaysEndInTheBestRanks(t *testing.T) {
 	for seed := range uint64(2) {
 		synctest.Test(t, func(t *testing.T) {

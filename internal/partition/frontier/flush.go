@@ -44,7 +44,11 @@ func (f *Frontier) flush(j *job) error {
 		f.epoch++
 	})
 	b := j.newBuilder(len(urls)*112 + len(records)*16 + len(f.young.outside.list)*64)
-	tables := [kinds][]table{seenTree: b.seen(urls), queueTree: b.queue(urls), hostsTree: b.hosts(records), outsideTree: b.outside(f.young.outside.list)}
+	keys := inOrder(j, len(urls), func(i int) key { return urls[i].key })
+	tables := [kinds][]table{
+		seenTree: b.bare(seenTree, keys), queueTree: b.queue(urls), hostsTree: b.hosts(records),
+		outsideTree: b.outside(f.young.outside.list), scopeTree: b.bare(scopeTree, keys),
+	}
 	if err := b.upload(); err != nil {
 		return err
 	}
@@ -135,10 +139,11 @@ func inOrder(j *job, n int, keyOf func(i int) key) []probe {
 	return sorted
 }
 
-func (b *builder) seen(urls []youngURL) []table {
-	b.begin(seenTree)
-	for _, p := range inOrder(b.j, len(urls), func(i int) key { return urls[i].key }) {
-		if p.key != (key{}) && p.key != b.table.last { // Format 10 could give a young URL two numbers, and Open gives both its key.
+// bare writes those of the sorted keys that belong in a tree.
+func (b *builder) bare(k kind, sorted []probe) []table {
+	b.begin(k)
+	for _, p := range sorted {
+		if b.j.f.hasher.treeOf(p.key) == k && p.key != (key{}) && p.key != b.table.last { // Format 10 could give a young URL two numbers, and Open gives both its key.
 			b.add(p.key, nil)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/partition/frontier/suffixes"
 )
 
 // A key orders the records of a tree. It is a fingerprint with a rank in the seen tree and among filed links, a
@@ -30,6 +31,7 @@ func keyAt(b []byte) key {
 
 func newKeying() (k keying) {
 	rand.Read(k.secret[:])
+	k.bucketed = true
 	return k
 }
 
@@ -40,16 +42,31 @@ type secret [16]byte
 // into few blocks. The last 16 hold a rank. With the other 88, the odds that any two of
 // 10 billion URLs collide are one in six million, even if they all share a host.
 //
-// A host's id begins with the same bits, so the keys of the window's hosts lie together too. Those of the scope begin with zeros.
+// A host's id begins with the same bits, so the keys of the window's hosts lie together too.
+//
+// The first bucketBits of those come from the host's registered domain, and are its bucket. So all that a crawl knows of some
+// domains is one range of each tree. A key of the scope has its bucket too, and zeros for the host's other bits, as no host has.
 const (
-	hostBits = 24
-	urlMask  = 1<<(64-hostBits) - 1
+	hostBits   = 24
+	urlMask    = 1<<(64-hostBits) - 1
+	bucketBits = 10
+	bucketMask = (1<<bucketBits - 1) << (64 - bucketBits)
 )
 
 // keying turns URLs and hosts into keys that no site can predict.
 type keying struct {
 	secret    secret
 	scattered bool // as before format 8, neither a host's id nor the scope has a place among the fingerprints
+	bucketed  bool // as from format 13. Otherwise all the host's bits are its own, and a key of the scope has zeros for them
+}
+
+// treeOf returns the tree for a key of the seen-set. With buckets the scope has a tree of its own, which is small. In the
+// seen tree its keys would lie in 1,024 places of every run, and each batch of links would have to read all those.
+func (k keying) treeOf(of key) kind {
+	if k.bucketed && of.hi&^(bucketMask|urlMask) == 0 {
+		return scopeTree
+	}
+	return seenTree
 }
 
 // A hasher computes fingerprints without allocating. One goroutine owns it.
@@ -63,6 +80,8 @@ type hasher struct {
 	digest   [aes.BlockSize]byte
 	lastHost []byte
 	lastID   uint64
+	bitsHost []byte
+	lastBits uint64
 
 	// Most links are to the host of the one before, and finding a URL's host costs
 	// as much as hashing it.
@@ -90,16 +109,42 @@ func (h *hasher) sum(text []byte) key {
 	return keyAt(digest)
 }
 
+// inBucket returns a key's first half, moved into the bucket of a host.
+func (h *hasher) inBucket(hi uint64, host []byte) uint64 {
+	if !h.bucketed {
+		return hi
+	}
+	return xxh3.HashSeed(suffixes.Domain(host), ^h.seed)&bucketMask | hi&^bucketMask
+}
+
+// bitsOf returns the hostBits with which a host's id and its fingerprints begin.
+func (h *hasher) bitsOf(host []byte) uint64 {
+	if h.lastBits != 0 && bytes.Equal(host, h.bitsHost) { // Finding its domain costs as much as a fingerprint.
+		return h.lastBits
+	}
+	bits := h.inBucket(xxh3.HashSeed(host, h.seed), host) &^ urlMask
+	if h.treeOf(key{hi: bits}) == scopeTree {
+		bits |= urlMask + 1
+	}
+	h.bitsHost, h.lastBits = append(h.bitsHost[:0], host...), bits
+	return bits
+}
+
 // hostID names a host. Two hosts with one id would share a queue and lose no
-// URL; among a million hosts the odds of that are 3 in 10^8.
+// URL; among a million hosts the odds of that are 3 in 10^8, or 3 in 10^5 if all are of one domain.
 func (h *hasher) hostID(name []byte) uint64 {
 	if h.lastID == 0 || !bytes.Equal(name, h.lastHost) {
 		h.lastHost, h.lastID = append(h.lastHost[:0], name...), h.sum(name).hi
 		if !h.scattered {
-			h.lastID = xxh3.HashSeed(name, h.seed)&^urlMask | h.lastID&urlMask
+			h.lastID = h.bitsOf(name) | h.lastID&urlMask
 		}
 	}
 	return h.lastID
+}
+
+// domainID names the record of a registered domain's usage, which lies in the bucket of its hosts.
+func (h *hasher) domainID(name string) uint64 {
+	return h.inBucket(h.hostID([]byte("domain "+name)), []byte(name))
 }
 
 func (h *hasher) hostOf(url []byte) uint64 {
@@ -118,17 +163,23 @@ func (h *hasher) locate(url []byte) {
 		h.origin = append(h.origin, url[:cap(url)-cap(path)+1]...)
 	}
 	h.originHost = append(h.originHost[:0], host...)
-	h.originBits = xxh3.HashSeed(h.originHost, h.seed)
+	h.originBits = h.bitsOf(h.originHost)
 }
 
 // scopeKeySalt sets the fingerprint of a key of the scope apart from those of all requests.
 const scopeKeySalt = "seed://"
 
-// scopeFingerprint returns the key in the seen tree of a crawl.Scope.SeedKey.
+// scopeFingerprint returns the key in the seen-set of a crawl.Scope.SeedKey.
 func (h *hasher) scopeFingerprint(seedKey []byte) key {
 	k := h.fingerprint(append(append(make([]byte, 0, 256), scopeKeySalt...), seedKey...))
-	if !h.scattered {
+	switch {
+	case h.scattered:
+	case !h.bucketed:
 		k.hi &= urlMask
+	case bytes.HasPrefix(seedKey, []byte("http://")), bytes.HasPrefix(seedKey, []byte("https://")): // Any other begins with its host.
+		k.hi = h.inBucket(k.hi&urlMask, weburl.HostBytes(seedKey))
+	default:
+		k.hi &= bucketMask | urlMask
 	}
 	return k
 }
@@ -145,6 +196,6 @@ func (h *hasher) fingerprintOf(l link) key {
 func (h *hasher) fingerprint(url []byte) key {
 	k := h.sum(url)
 	h.locate(h.input)
-	k.hi = h.originBits&^urlMask | k.hi&urlMask
+	k.hi = h.originBits | k.hi&urlMask
 	return k
 }

@@ -216,7 +216,7 @@ func (s *sieve) checkScope(j *job, batch []*block, verdicts []verdict) error {
 			together = 2 * blockLinks // or what is downloaded for them might not fit in the cache
 		}
 		for part := range slices.Chunk(probes, together) {
-			if part, err = search(j, j.reading[seenTree], part, func(probe, crawl.Rank) bool { return true }, &reach{}); err != nil {
+			if part, err = search(j, j.reading[s.hasher.treeOf(key{})], part, func(probe, crawl.Rank) bool { return true }, &reach{}); err != nil {
 				return err
 			}
 			for _, p := range part {

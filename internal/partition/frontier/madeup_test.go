@@ -86,10 +86,12 @@ const (
 )
 
 func newMadeUp(n nation) *madeUp {
-	m := &madeUp{nation: n, ring: make([]ringHost, n.hosts), before: make([]int64, 1<<hostBits+1), objects: map[string]func() []byte{}}
+	m := &madeUp{nation: n, keying: keying{bucketed: *bigBuckets}, ring: make([]ringHost, n.hosts), before: make([]int64, 1<<hostBits+1), objects: map[string]func() []byte{}}
 	h := m.newHasher()
 	var name []byte
-	m.before[1] = 2 * int64(n.hosts) // room for the scope in the oldest run
+	if !m.bucketed {
+		m.before[1] = 2 * int64(n.hosts) // room for the scope in the oldest run
+	}
 	for host := range m.ring {
 		name = appendHost(name[:0], host)
 		m.ring[host], m.scope = ringHost{h.hostID(name), host}, append(m.scope, h.scopeFingerprint(name[len("www."):]).ranked(crawl.RankSeed))
@@ -119,6 +121,9 @@ func (m *madeUp) checkpoint(pool *Pool, oldestPart float64, keysPerFiled int64) 
 			part = 0.25
 		}
 		ts[seenTree] = append(ts[seenTree], m.seenRun(sizes[len(sizes)-1], len(sizes) == 1))
+	}
+	if m.bucketed {
+		ts[scopeTree] = tree{m.scopeRun()}
 	}
 	pending := m.queueRuns(&ts)
 	ts[hostsTree] = tree{m.hostsRun()}
@@ -236,6 +241,23 @@ func (m *madeUp) seenRun(size int64, oldest bool) (r run) {
 	return r
 }
 
+func (m *madeUp) scopeRun() (r run) {
+	const perBlock = seenBlockBytes / keyBytes
+	for keys := range slices.Chunk(m.scope, madeUpSeenKeys) {
+		n := int64(len(keys))
+		r.tables = append(r.tables, m.newTable(keys[0], keys[n-1], n, (n+perBlock-1)/perBlock, n*keyBytes, func(add func(key, []byte)) {
+			for part := range slices.Chunk(keys, perBlock) {
+				var block []byte
+				for _, k := range part {
+					block = appendKey(block, k)
+				}
+				add(part[0], block)
+			}
+		}))
+	}
+	return r
+}
+
 func (m *madeUp) firstHost(id uint64) int {
 	return sort.Search(len(m.ring), func(i int) bool { return m.ring[i].id >= id&^urlMask })
 }
@@ -247,7 +269,9 @@ func (m *madeUp) linkedKeys(first, last key) (keys []key) {
 		to, _ := slices.BinarySearchFunc(sorted, last, compareKeys)
 		keys = append(keys, sorted[from:to]...)
 	}
-	add(m.scope)
+	if !m.bucketed {
+		add(m.scope)
+	}
 	h := m.newHasher()
 	var url []byte
 	for _, at := range m.ring[m.firstHost(first.hi):] {

@@ -20,7 +20,7 @@ func mergeRatio(k kind, large bool) float64 {
 		return 0.5
 	case k == seenTree && large:
 		return 1
-	case k == seenTree:
+	case k.isBare():
 		return 7
 	default:
 		return 15

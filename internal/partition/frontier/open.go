@@ -50,7 +50,7 @@ func decode(ctx context.Context, cfg Config, checkpoint []byte, changes [][]byte
 		return nil, false, fmt.Errorf("%w: checkpoint: %w", ErrDamaged, err)
 	}
 	secret, flags := secret(d.fixed(len(secret{}))), d.upTo(allFlags)
-	f, spilled := newFrontier(cfg, keying{secret, flags&alignedFlag == 0}), flags&spilledFlag != 0
+	f, spilled := newFrontier(cfg, keying{secret, flags&alignedFlag == 0, flags&bucketedFlag != 0}), flags&spilledFlag != 0
 	f.commits, f.young.first = uint64(d.count()), uint64(d.count())
 	f.readTrees(d, flags&lapsFlag != 0, flags&outsideFlag != 0)
 	f.replay(d)
@@ -124,7 +124,7 @@ func (f *Frontier) readTrees(d *decoder, withLaps, withOutside bool) {
 	for k := range kinds {
 		if k.isFiled() && !withLaps {
 			return
-		} else if k == outsideTree && !withOutside {
+		} else if k >= outsideTree && !withOutside {
 			break
 		}
 		merging := 0 // runs still to come that are inputs of a merge

@@ -59,7 +59,7 @@ func (s *sieve) step(j *job) (time.Duration, error) {
 		if flush, rescue = s.needsFlush(), s.rescue.due; flush || rescue {
 			return
 		}
-		s.countSeen(s.trees[seenTree].bytes())
+		s.countSeen(s.trees[seenTree].bytes() + s.trees[scopeTree].bytes())
 		if wait = s.due(time.Now()); len(s.filed.candidates) > 0 && (wait > 0 || s.lapsTurn) {
 			filed = slices.Clone(s.filed.candidates)
 		} else if wait == 0 && s.lists.unread() == nil {
@@ -207,16 +207,25 @@ func (s *sieve) check(j *job, batch []*block, checkScope bool, found *findings) 
 		}
 	}
 	probes, position := make([]probe, 0, links), int32(0)
+	var ofScope []probe
 	for _, b := range batch {
 		err := s.visit(j, b, func(l link) {
 			if !l.kind.isRequeued() && l.kind != toRecall && s.fitToScope(&l, found.verdicts[position]) {
-				probes = append(probes, probe{s.hasher.fingerprintOf(l), position, l.rank(), l.urgency()})
+				if p := (probe{s.hasher.fingerprintOf(l), position, l.rank(), l.urgency()}); s.hasher.treeOf(p.key) == scopeTree {
+					ofScope = append(ofScope, p)
+				} else {
+					probes = append(probes, p)
+				}
 			}
 			position++
 		})
 		if err != nil {
 			return err
 		}
+	}
+	sortPaced(j, ofScope)
+	if err := s.judge(j, j.reading[scopeTree], ofScope, found, &reach{}); err != nil {
+		return err
 	}
 	sortPaced(j, probes)
 	pieces := int(min(max(time.Since(s.ended), usualRest), maxRest)/time.Second) * s.cfg.Pool.reachPieces

@@ -89,7 +89,7 @@ func (b *builder) add(k key, value []byte) {
 	b.table.last = k
 	b.table.records++
 	limit := seenBlockBytes
-	if b.kind == seenTree {
+	if b.kind.isBare() {
 		b.block = appendKey(b.block, k)
 	} else {
 		b.block, limit = appendKeyed(b.block, previous, k, value), recordBlockBytes
@@ -119,7 +119,7 @@ func (b *builder) endBlock() {
 		return
 	}
 	offset := len(b.data)
-	if b.kind == seenTree {
+	if b.kind.isBare() {
 		b.data = append(b.data, b.block...)
 	} else {
 		b.data = appendBlock(b.data, b.block)
@@ -236,7 +236,7 @@ func (c *cursor) enter(block int) (err error) {
 		return err
 	}
 	c.block, c.key, c.rest = block, key{}, c.stored
-	if c.kind != seenTree {
+	if !c.kind.isBare() {
 		if c.plain, err = expandBlock(c.plain, c.stored); err != nil {
 			return c.j.f.unreadable(o, err)
 		}
@@ -246,7 +246,7 @@ func (c *cursor) enter(block int) (err error) {
 }
 
 func (c *cursor) decode() error {
-	if c.kind == seenTree {
+	if c.kind.isBare() {
 		c.key, c.rest = keyAt(c.rest), c.rest[keyBytes:]
 		return nil
 	}

@@ -12,16 +12,20 @@ const (
 	evenLapTree // see filed.go
 	oddLapTree
 	outsideTree // see outside.go
+	scopeTree   // is to the keys of the scope what the seen tree is to fingerprints: see keying.treeOf
 	kinds
 )
 
 // Each of these groups has a merger of its own.
 var (
-	urlTrees   = []kind{seenTree, queueTree, hostsTree, outsideTree}
+	urlTrees   = []kind{seenTree, queueTree, hostsTree, outsideTree, scopeTree}
 	filedTrees = []kind{evenLapTree, oddLapTree}
 )
 
 func (k kind) isFiled() bool { return k == evenLapTree || k == oddLapTree }
+
+// isBare reports whether the tree's records are only keys.
+func (k kind) isBare() bool { return k == seenTree || k == scopeTree }
 
 // trees is everything that has been flushed. It is never modified: a flush or
 // a merge replaces it, so readers need no lock.
