@@ -1,7 +1,7 @@
 package gate
 
 import (
-	"slices"
+	"cmp"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/wire"
@@ -22,7 +22,7 @@ const (
 // An address bounds the connections to all the hosts on one server.
 //
 // It costs nothing until it is crowded, that is, until its hosts together could exceed the
-// initial bound. Then all of them are given out by tickets, and each ticket also needs one of
+// initial bound, or use two quick connections. Then each has a lane (lanes.go) or is given out by tickets, and each ticket also needs one of
 // the address's connections. Hosts wait for those in line (claimant.go).
 // While several tenants are there, none is given more than the largestPart,
 // since there is no telling for how long it will keep them. And trouble that only one of them meets narrows
@@ -42,7 +42,7 @@ type address struct {
 	occupied  int         // and those that they do
 	overstays int         // the sum over its hosts
 	quick     quickUse
-	exclusive []*host // those that are granted exclusively
+	lanes     lanes
 
 	fairQueue[claimant]
 	claimants     map[string]*claimant // by crawl
@@ -78,6 +78,7 @@ type location struct {
 
 	asked, occupied int      // as counted at the address
 	quick           quickUse // likewise
+	grantKind       laneKind // likewise; laneKinds if it has no exclusive grant
 
 	usual                mean // see width.observe
 	sampledAt, refusedAt instant
@@ -123,7 +124,7 @@ func (g *Gate) hearAddress(c *claim, r *wire.GateReport) {
 			g.addresses[a.name] = a
 		}
 		a.overstays += h.overstays
-		h.location = &location{address: a}
+		h.location = &location{address: a, grantKind: laneKinds}
 		g.countTo(h, c.tenant())
 		h.inLine.owner, h.inWidest.owner = h, h
 		h.stop = h.stop || !r.AddressCounted // The tickets that are out did not pass the address.
@@ -131,7 +132,7 @@ func (g *Gate) hearAddress(c *claim, r *wire.GateReport) {
 	if h.address.tenant != c.tenant() {
 		h.address.tenant = ""
 	}
-	if !r.AddressCounted {
+	if c.awaitsAddress = !r.AddressCounted; c.awaitsAddress {
 		h.reorder = true
 		g.post(c)
 	}
@@ -163,7 +164,7 @@ func (g *Gate) leaveAddress(h *host) {
 }
 
 // crowded reports whether the address's hosts could exceed its bound, or use two quick connections, if left to themselves.
-// One that has been widened stays crowded, since only tickets tell the gate how it answers.
+// One that has been widened stays crowded, since only tickets and lanes tell the gate how it answers.
 func (g *Gate) crowded(a *address) bool {
 	return a.inUse > 1 && (a.quick.asked > 1 || g.isShortOfConnections(a))
 }
@@ -203,7 +204,6 @@ func (g *Gate) countAtAddress(h *host) instant {
 	a, l := h.address, g.limits(h)
 	a.inUse, a.asked, a.occupied = a.inUse-min(h.asked, 1), a.asked-h.asked, a.occupied-h.occupied
 	h.vacate()
-	a.exclusive = without(a.exclusive, h)
 	g.countQuickUse(h, l)
 
 	next, resting := never, 0
@@ -215,8 +215,12 @@ func (g *Gate) countAtAddress(h *host) instant {
 	h.occupy(g.now, h.tenant.tenant, resting)
 	for _, c := range h.busy {
 		h.occupy(g.now, c.tenant(), c.out())
-		if c.granted || c.exclusive {
-			h.occupy(g.now, c.tenant(), c.limits.connections-h.occupied)
+		switch {
+		case !c.granted && !c.exclusive:
+		case c.lane.quick: // Its last page may hold another connection.
+			h.occupy(g.now, c.tenant(), 1-c.open.quick)
+		default:
+			h.occupy(g.now, c.tenant(), cmp.Or(c.lane.connections, c.limits.connections)-h.occupied)
 		}
 	}
 	h.asked = h.occupied
@@ -229,9 +233,7 @@ func (g *Gate) countAtAddress(h *host) instant {
 	}
 
 	a.inUse, a.asked, a.occupied = a.inUse+min(h.asked, 1), a.asked+h.asked, a.occupied+h.occupied
-	if slices.ContainsFunc(h.busy, func(c *claim) bool { return c.granted }) {
-		a.exclusive = append(a.exclusive, h)
-	}
+	a.lanes.count(h)
 	g.addressTimers.put(&a.timer, g.now)
 	return next
 }

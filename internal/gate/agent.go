@@ -30,6 +30,7 @@ type Agent struct {
 	idle      map[string]*int // by tenant: see maxIdle
 	timers    queue[entry]
 	outbox    outbox[entry]
+	samples   samples
 
 	epoch     int64
 	sequence  int64    // of the latest request
@@ -78,19 +79,22 @@ func (a *Agent) Request(now time.Time, leaderEpoch int64) *wire.GateRequest {
 
 	req := &wire.GateRequest{Lease: a.lease, Epoch: a.epoch, Sequence: a.sequence, Answered: a.answered}
 	sections := map[*Table]*wire.GateTable{}
-	for _, e := range a.inFlight {
-		section := sections[e.table]
-		if section == nil {
-			section = e.table.encode()
-			sections[e.table] = section
-			req.Tables = append(req.Tables, section)
+	sectionOf := func(t *Table) *wire.GateTable {
+		if sections[t] == nil {
+			sections[t] = t.encode()
+			req.Tables = append(req.Tables, sections[t])
 		}
+		return sections[t]
+	}
+	for _, e := range a.inFlight {
+		section := sectionOf(e.table)
 		section.Reports = append(section.Reports, e.report(at))
 		if e.untold {
 			e.untold = false
 			a.untold--
 		}
 	}
+	a.samples.take(at, sectionOf)
 	req.Complete = a.untold == 0
 	return req
 }
@@ -139,7 +143,11 @@ func (a *Agent) Tick(now time.Time) (next time.Time) {
 		a.retryAt = never
 		a.notify()
 	}
-	return a.clock.time(min(a.timers.next(), a.retryAt, at+maxTick))
+	if a.samples.callAt() <= at {
+		a.samples.asked = true
+		a.notify()
+	}
+	return a.clock.time(min(a.timers.next(), a.retryAt, a.samples.callAt(), at+maxTick))
 }
 
 // Settled reports whether the gate has heard all that the agent has to say. A

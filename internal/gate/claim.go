@@ -35,19 +35,21 @@ type claim struct {
 	crawlDelay time.Duration // that its own crawl has read
 	toldRest   time.Duration // the longest that its table may add to the cost of an open turn
 
+	lane     lane                // of its exclusive grant
 	offers   []ticket            // those that its agent has yet to collect
 	probedAt instant             // when its agent was last asked to call, while it waited
 	occupied int                 // its out, as counted to its team and its claimant
 	failure  *wire.RobotsFailure // another crawl's, for its next order
 
-	wantsEmbeds bool // its tickets need not allow pages
-	granted     bool // the gate means it to have the host exclusively
-	exclusive   bool // its table may believe that it has
-	stop        bool // its next order recalls its turns
-	cut         bool // its next order cuts one of them
-	parked      bool // its agent is silent, so it gets no tickets and its limits do not count
-	released    bool
-	posted      urgency
+	wantsEmbeds   bool // its tickets need not allow pages
+	awaitsAddress bool // its table makes no request until an order has named the address
+	granted       bool // the gate means it to have the host exclusively
+	exclusive     bool // its table may believe that it has
+	stop          bool // its next order recalls its turns
+	cut           bool // its next order cuts one of them
+	parked        bool // its agent is silent, so it gets no tickets and its limits do not count
+	released      bool
+	posted        urgency
 }
 
 // out is the number of connections that the claim may be using on tickets.
@@ -113,7 +115,7 @@ func (g *Gate) update(c *claim, weight int, l limits, r *wire.GateReport) {
 	c.limits, c.weight, c.latency = l, weight, time.Duration(r.Latency)
 	h.asks.set(c, c.asking())
 	wasExclusive := c.exclusive
-	c.exclusive, c.granted = r.Lent, c.granted && r.Lent
+	c.exclusive, c.granted, c.lane = r.Lent, c.granted && r.Lent, decodeLane(r.Lane)
 	if c.wantsEmbeds != r.WantsEmbeds {
 		c.wantsEmbeds, c.offers = r.WantsEmbeds, nil
 	}
@@ -155,7 +157,7 @@ func (g *Gate) update(c *claim, weight int, l limits, r *wire.GateReport) {
 func (g *Gate) assumeWorst(c *claim) {
 	open := c.open.all
 	if c.exclusive {
-		open = max(open, MaxConnections) // Its crawl may have grown bolder than we were told.
+		open = max(open, cmp.Or(c.lane.connections, MaxConnections)) // Without a lane, its crawl may have grown bolder than we were told.
 	}
 	if open > 0 {
 		lost := unknownEnd(g.now)
@@ -297,7 +299,7 @@ func (g *Gate) order(c *claim) *wire.GateOrder {
 		Hold: int64(max(h.retryAt()-g.now, 0)), Cap: g.cap(h).encode(), RobotsFailure: c.failure,
 	}
 	if c.granted {
-		o.Wait = int64(max(g.grantBegins(c)-g.now, 0))
+		o.Wait, o.Lane = int64(max(g.grantBegins(c)-g.now, 0)), c.lane.encode()
 	} else {
 		o.Shared, o.Weight = g.limits(h).encode(), int64(float64(h.weight)*g.crowding(h)/c.scaling())
 		if c.open.all == 0 {

@@ -170,7 +170,8 @@ func (g *Gate) settleAddress(a *address) {
 		next = min(next, g.grow(g.widthOf(a), g.bound(a), g.addressCeiling()))
 	}
 	if g.crowded(a) {
-		for _, h := range a.exclusive {
+		hasGrown := next <= g.now
+		for _, h := range a.lanes.review(g.now, a, g.bound(a), len(a.ready) > 0 && !hasGrown) {
 			g.touch(h)
 		}
 	}

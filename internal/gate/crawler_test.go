@@ -66,6 +66,7 @@ type request struct {
 	overloaded         bool
 	page, refused, cut bool
 	embedder           string
+	shortest, delay    time.Duration // the rests that its turn allowed
 }
 
 type simCrawl struct {
@@ -350,6 +351,7 @@ func (h *holding) fetch(v *visit) {
 	if h.crawl.sites > 0 {
 		r.embedder = fmt.Sprintf("site%d.test", len(h.log)%h.crawl.sites)
 	}
+	r.shortest, r.delay = v.turn.EmbedDelay, v.turn.Delay
 	v.open, h.log = r, append(h.log, r)
 	h.after(latency, func() {
 		if h.stopped() || v.open != r {

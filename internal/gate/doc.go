@@ -27,9 +27,10 @@
 //
 // A host that only one crawl wants is granted to it exclusively. Its table then applies the
 // rule alone, and makes no call until the host falls idle. When a second crawl wants the
-// host, or its address becomes crowded, the gate recalls the grant. The table reports its
+// host, or its address has no connection to spare, the gate recalls the grant. The table reports its
 // open turns and its rests, and from then on the gate applies the rule by giving one ticket
 // for each turn (tickets.go), in the order of a fair queue (fair.go, choose.go). A crowded address has one too (claimant.go).
+// At an address that is crowded but not full, an exclusive grant has a lane, which bounds it to some of the address's connections (lanes.go).
 // A request that keeps another crawl waiting for long is cut short, and made again later (overstay.go).
 // After a Retry-After, the tenant that got it lets the others have the host for as long (notes.go).
 //

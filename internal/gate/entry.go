@@ -36,6 +36,7 @@ type entry struct {
 	fullUntil    instant // the same, or another crawl's; zero once that is over
 	cap          limits
 	notBefore    instant       // when the rests of the users before its exclusive grant are over
+	lane         lane          // of its exclusive grant
 	shared       *ticketing    // nil unless the gate gives the host out by tickets
 	address      string        // of the host, once it is known and unless it is exempt
 	firstByte    time.Duration // of the latest answer, until it is reported
@@ -50,6 +51,7 @@ type entry struct {
 	located    bool // the gate counts the host at its address
 	idle       bool // it has neither URLs nor turns
 	gone       bool // the gate is to forget it, and then its table, unless that has a long rest to keep
+	sampled    bool // it is among its agent's samples
 	untold     bool // see Agent.untold
 	wasRoutine bool // when it was last posted
 	posted     urgency
@@ -133,7 +135,7 @@ func (e *entry) settle(at instant) {
 	t := e.table
 	timer := min(e.expireFullRests(at), e.expireProvisional(at))
 	e.keepPace(at)
-	timer = min(timer, e.expireTickets(at), e.expireTurns(at), e.reportOverstays(at), e.expire(at))
+	timer = min(timer, e.reviewLane(at), e.expireTickets(at), e.expireTurns(at), e.reportOverstays(at), e.expire(at))
 	if e.retryAt > at {
 		timer = min(timer, e.retryAt)
 	}
@@ -164,7 +166,7 @@ func (e *entry) enqueue(at instant) {
 		q, key = &t.ticketed, max(e.shared.awayUntil, e.pacedUntil())
 	case e.address != "" && !e.located:
 	case e.exclusive:
-		key = max(e.free(), e.notBefore, e.since)
+		key = max(e.free(), e.lane.free(e.limits(), e.ends, len(e.turns)), e.notBefore, e.since)
 		if e.warm(max(key, at)) {
 			q = &t.warm
 		}
@@ -224,6 +226,9 @@ func (e *entry) report(at instant) *wire.GateReport {
 		Address: e.address, AddressCounted: e.located, Overstays: int32(len(e.overstaying(at))),
 		Capped: e.cap != unlimited() || e.exclusive && e.notBefore > at, // A new gate must confirm either.
 	}
+	if e.exclusive {
+		r.Lane = e.lane.encode()
+	}
 	if at < e.overloadedAt+holdOff {
 		r.OverloadedAgo = int64(max(at-e.overloadedAt, 1))
 	}
@@ -253,7 +258,7 @@ func (e *entry) obey(at instant, o *wire.GateOrder) {
 	e.hearProvisional(o)
 	e.exclusive = o.Lent
 	if e.exclusive {
-		e.shared, e.notBefore = nil, at+time.Duration(o.Wait)
+		e.shared, e.notBefore, e.lane = nil, at+time.Duration(o.Wait), decodeLane(o.Lane)
 	} else if e.shared == nil {
 		e.shared = &ticketing{}
 	}

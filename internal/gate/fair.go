@@ -22,6 +22,8 @@ const (
 //
 // Choosing a turn takes time in the logarithm of the number of crawls.
 type fairQueue[T any] struct {
+	narrowedUntil instant // nothing grows back before then for the team that was last narrowed
+
 	clock  instant       // the highest usage that has been given a turn by its rank
 	fair   instant       // the usage that all would have if the server could be divided without turns
 	turn   time.Duration // a moving mean

@@ -246,6 +246,7 @@ func (g *Gate) giveOrders(s *session, reply *wire.GateReply) {
 		case !c.live():
 		case c.granted && c.host.touched: // It is put off, so the rests that the grant must wait for may not all be known.
 			c.host.reorder = true
+		case c.awaitsAddress && c.host.touched && !c.busy(): // An order could not name the address yet. Its first grant or ticket will.
 		default:
 			s.sent = append(s.sent, sentOrder{c, turnCount{}.plus(c.offers...), c.stop})
 			reply.Orders = append(reply.Orders, g.order(c))
@@ -308,7 +309,7 @@ func (g *Gate) post(c *claim) {
 		return
 	}
 	u := urgent
-	if c.granted && !c.stop && len(c.table.claims) > smallTable {
+	if c.granted && c.lane.kind() == plainGrant && !c.stop && len(c.table.claims) > smallTable {
 		u = bulk
 	}
 	s.outbox.post(c, &c.posted, u)
@@ -368,11 +369,22 @@ func (g *Gate) hear(s *session, section *wire.GateTable) {
 		c := t.claims[r.Host]
 		switch {
 		case !r.Gone && c == nil:
-			g.update(g.newClaim(t, l, r), weight, l, r)
+			c = g.newClaim(t, l, r)
+			if g.update(c, weight, l, r); r.AddressCounted { // An earlier gate let it use the address, which must be known before any host there is settled.
+				g.countAtAddress(c.host)
+			}
 		case !r.Gone:
 			g.update(c, weight, l, r)
 		case c != nil:
 			g.release(c)
+		}
+	}
+	for _, sample := range section.Samples {
+		if c := t.claims[sample.Host]; c != nil && c.host.location != nil {
+			a := c.host.address
+			g.hearAnswers(c, &wire.GateReport{FirstByte: sample.FirstByte})
+			a.lately.addTurn()
+			g.addressTimers.put(&a.timer, g.now)
 		}
 	}
 	g.dropIfEmpty(t)

@@ -20,6 +20,7 @@ type host struct {
 
 	claims    int
 	users     int          // claims that want it or may be using it
+	embedders int          // those of them that want turns for embeds
 	asks      asks         //  the limits of the users that are not parked
 	busy      []*claim     // those that may be using it
 	pooled    []*claim     // see pool.go
@@ -67,12 +68,18 @@ func (g *Gate) host(name string) *host {
 
 func (h *host) count(c *claim) {
 	h.users++
+	if c.wantsEmbeds {
+		h.embedders++
+	}
 	c.count()
 }
 
 func (h *host) uncount(c *claim) {
 	if c.counted {
 		h.users--
+		if c.wantsEmbeds {
+			h.embedders--
+		}
 		c.uncount()
 	}
 }
@@ -105,7 +112,7 @@ func (g *Gate) earliest(h *host, delay time.Duration) instant {
 func (g *Gate) grantBegins(c *claim) instant {
 	h := c.host
 	floor := g.cap(h).delay
-	begin := max(g.earliest(h, c.limits.delay), g.afterLoss(c))
+	begin := max(g.earliest(h, c.limits.delay), g.afterLoss(c), c.laneBegins())
 	for _, r := range h.rests {
 		switch {
 		case r.by == c.arrival:
@@ -156,8 +163,7 @@ func (g *Gate) settle(h *host) {
 	restsOver := g.pruneRests(h)
 	g.countAtAddress(h)
 	switch c := g.soleUser(h); {
-	case c != nil:
-		g.grant(c)
+	case c != nil && g.grant(c):
 	case h.users > 0:
 		next = min(next, g.rotate(h))
 	case h.claims == 0 && h.wishes == nil:
@@ -200,9 +206,9 @@ func (g *Gate) recall(c *claim) {
 	g.reindex(c)
 }
 
-// contended reports whether the host must be given out by tickets.
+// contended reports whether the host must be given out by tickets, whatever its address allows.
 func (g *Gate) contended(h *host) bool {
-	return h.users > 1 || g.now < h.spreadAt+calmBeforeGrant || h.location != nil && g.crowded(h.address)
+	return h.users > 1 || g.now < h.spreadAt+calmBeforeGrant
 }
 
 // soleUser returns the claim that should have the host exclusively, if any.
@@ -223,13 +229,28 @@ func (g *Gate) soleUser(h *host) *claim {
 	return nil
 }
 
-func (g *Gate) grant(c *claim) {
-	if c.granted {
-		return
+// grant gives a host to its only user, or leaves it there, and reports whether its address allows that.
+func (g *Gate) grant(c *claim) bool {
+	h, given := c.host, lane{}
+	if h.location != nil {
+		a, l, ok := h.address, c.limits.within(g.cap(h)), true
+		if c.granted {
+			return a.lanes.keeps(g.now, c, l, g.crowded(a))
+		}
+		if g.crowded(a) {
+			given, ok = a.lanes.offer(g.now, c, l, g.bound(a))
+		}
+		if !ok {
+			return false
+		}
+		h.leaveLine()
+	} else if c.granted {
+		return true
 	}
 	c.withdraw()
-	c.granted = true
+	c.granted, c.lane = true, given
 	g.reindex(c)
 	g.post(c)
-	c.host.rotation, c.host.fair = nil, 0
+	h.rotation, h.fair = nil, 0
+	return true
 }

@@ -46,6 +46,7 @@ func (t *Table) Located(now time.Time, host, address string) {
 	t.edit(now, host, func(e *entry, at instant) {
 		if e.address == "" {
 			e.address, e.lookedUpAt = address, at
+			e.exclusive = false // So the gate need not recall the grant if the address is crowded.
 			e.stop()
 			t.agent.post(e)
 		}
@@ -59,7 +60,9 @@ func (t *Table) Located(now time.Time, host, address string) {
 // is often much faster than a page. overloaded says that it has answered 429 or 503.
 func (t *Table) Answered(now time.Time, host string, firstByte time.Duration, overloaded bool) {
 	t.edit(now, host, func(e *entry, at instant) {
-		e.firstByte = firstByte
+		if e.firstByte = firstByte; e.exclusive && e.lane.kind() != plainGrant {
+			t.agent.samples.add(at, e)
+		}
 		if overloaded {
 			e.overloadedAt = at
 			t.agent.post(e)

@@ -44,7 +44,8 @@ func TestCrawlsStartAtOnceAndAllGoOnWhileTheGateHoldsTurnsBack(t *testing.T) {
 func TestAddressesThatOnlyShareAQuickConnectionTakeNoRoomAmongWidths(t *testing.T) {
 	s, names := oneAddress(t, 2, site{latency: 10 * ms})
 	s.add(article(0, names...))
-	if s.run(time.Minute); s.calls < 100 || len(s.leader().gate.widths) > 0 {
-		t.Errorf("after %d calls the gate keeps %d widths", s.calls, len(s.leader().gate.widths))
+	g := s.leader().gate
+	if s.run(time.Minute); !g.crowded(g.addresses["192.0.2.1"]) || s.calls < 50 || len(g.widths) > 0 {
+		t.Errorf("after %d calls the gate keeps %d widths", s.calls, len(g.widths))
 	}
 }

@@ -99,7 +99,7 @@ func (p *provisionalGrants) mayGive(h *host) bool {
 	}
 	c := waiting[0]
 	return c.table.starting && len(c.table.claims) <= smallTable && max(c.limits.delay, g.cap(h).delay) <= maxDoubtedRest && covered(h.digest, h.listed) &&
-		(h.location == nil || h.address.present == 1 && h.address.width == nil && covered(h.address.digest, h.address.listed))
+		(h.location == nil || h.address.present == 1 && h.address.width == nil && !g.crowded(h.address) && covered(h.address.digest, h.address.listed))
 }
 
 // lapsedAt is when the requests are over that earlier gates may have allowed provisionally, and that this gate knows nothing of.

@@ -4,6 +4,7 @@ package gate
 // request on the others holds its connection for the full rest, though its crawl may go on after a short one, on another.
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/wire"
@@ -53,9 +54,10 @@ func (g *Gate) widened(h *host) bool {
 
 // A quickUse says how a host, or all those on an address, use quick connections.
 type quickUse struct {
-	asked int     // those that they could use
-	open  int     // those that they do
-	until instant // when the last rest on one is over
+	asked  int     // those that they could use
+	wanted int     // the hosts that have embeds to fetch
+	open   int     // those that they do
+	until  instant // when the last rest on one is over
 }
 
 func (g *Gate) quickUse(h *host, l limits) (use quickUse) {
@@ -64,16 +66,23 @@ func (g *Gate) quickUse(h *host, l limits) (use quickUse) {
 			use.until = max(use.until, r.over(l, 0))
 		}
 	}
-	if !l.quick() {
-		return use
-	}
-	if h.users > 0 {
-		use.asked = l.connections
-	}
 	for _, c := range h.busy {
-		if use.open += c.open.plus(c.offers...).quick; c.exclusive {
-			use.open++
+		switch kind := c.lane.kind(); {
+		case kind == quickLane && (c.granted || c.exclusive):
+			use.open, use.wanted = use.open+1, 1
+		case !l.quick() && !(c.parked && c.limits.quick()): // The limits of a parked claim are not the host's, but its turns go on.
+		case kind == plainGrant && (c.granted || c.exclusive):
+			use.open += c.open.plus(c.offers...).quick + 1
+		default:
+			use.open += c.open.plus(c.offers...).quick
 		}
+	}
+	if l.quick() && h.users > 0 {
+		if use.asked = l.connections; h.embedders > 0 {
+			use.wanted = 1
+		}
+	} else if use.open > 0 || slices.ContainsFunc(h.rests, func(r rest) bool { return r.quick && g.now < r.overAtAddress() }) { // Its address stays crowded until then.
+		use.asked = 1
 	}
 	return use
 }
@@ -82,7 +91,7 @@ func (g *Gate) quickUse(h *host, l limits) (use quickUse) {
 func (g *Gate) countQuickUse(h *host, l limits) {
 	all, old := &h.address.quick, h.quick
 	h.quick = g.quickUse(h, l)
-	*all = quickUse{all.asked + h.quick.asked - old.asked, all.open + h.quick.open - old.open, max(all.until, h.quick.until)}
+	*all = quickUse{all.asked + h.quick.asked - old.asked, all.wanted + h.quick.wanted - old.wanted, all.open + h.quick.open - old.open, max(all.until, h.quick.until)}
 }
 
 // ticketFor returns the ticket of a claim that is to have the connection that comes free at begin.

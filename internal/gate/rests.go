@@ -130,6 +130,7 @@ type rest struct {
 	end
 	by         int64         // the claim's arrival
 	own, delay time.Duration // that crawl's rest after the request, and its delay
+	quick      bool          // that crawl may take short rests
 	count      int           // of requests that ended so
 }
 
@@ -148,6 +149,9 @@ func (r rest) overAtWidth(l limits, floor time.Duration) instant {
 	return max(r.over(l, floor), r.at+min(r.held, l.delay))
 }
 
+// overAtAddress is when it holds none of an address's connections any more, whoever wants the host.
+func (r rest) overAtAddress() instant { return r.at + min(max(r.own, r.held), maxAddressRest) }
+
 // lastsUntil is when it forbids nothing any more, whoever wants the host.
 func (r rest) lastsUntil(floor time.Duration) instant {
 	if r.page {
@@ -163,7 +167,7 @@ func (h *host) replaceRests(c *claim) {
 		if i > 0 && e == c.ends[i-1] {
 			h.rests[len(h.rests)-1].count++
 		} else {
-			h.rests = append(h.rests, rest{e, c.arrival, c.limits.rest(e.took), c.limits.delay, 1})
+			h.rests = append(h.rests, rest{e, c.arrival, c.limits.rest(e.took), c.limits.delay, c.limits.quick(), 1})
 		}
 	}
 }

@@ -108,5 +108,6 @@ func (t *team[T]) isAtMost(now instant) bool {
 func (t *team[T]) narrow(now instant) {
 	if t.most == 0 || now >= t.narrowedAt+halveEvery {
 		t.most, t.narrowedAt = max(t.occupied/2, 1), now
+		t.queue.narrowedUntil = now + holdOff
 	}
 }

@@ -111,9 +111,11 @@ func (e *entry) begin(at instant) *Turn {
 		if s.held = turn.ticket.held > 0; s.held && turn.rest < turn.ticket.held { // Its next request needs another connection.
 			length = 0
 		}
-		turn.EmbedDelay = max(turn.EmbedDelay, min(turn.ticket.held, turn.Delay))
 		turn.overdue = at + turnPatience + max(length-quantum, 0)
+	} else {
+		turn.ticket.held = e.lane.held
 	}
+	turn.EmbedDelay = max(turn.EmbedDelay, min(turn.ticket.held, turn.Delay))
 	turn.ticket.pages = !e.wantsEmbeds()
 	turn.urls = e.fill(length, turn.rest)
 	if e.pace.slows() {

@@ -117,6 +117,7 @@ type GateTable struct {
 	Delay         int64                  `protobuf:"varint,6,opt,name=delay,proto3" json:"delay,omitempty"`                              // at most a minute
 	EmbedDelay    int64                  `protobuf:"varint,10,opt,name=embed_delay,json=embedDelay,proto3" json:"embed_delay,omitempty"` // likewise
 	Reports       []*GateReport          `protobuf:"bytes,7,rep,name=reports,proto3" json:"reports,omitempty"`
+	Samples       []*GateSample          `protobuf:"bytes,14,rep,name=samples,proto3" json:"samples,omitempty"`
 	Owner         *Owner                 `protobuf:"bytes,8,opt,name=owner,proto3" json:"owner,omitempty"`
 	IgnoresRobots bool                   `protobuf:"varint,9,opt,name=ignores_robots,json=ignoresRobots,proto3" json:"ignores_robots,omitempty"` // so it takes back any Crawl-delay that its crawl has read, under any holder
 	Pooled        bool                   `protobuf:"varint,11,opt,name=pooled,proto3" json:"pooled,omitempty"`                                   // it uses one connection, and asks for the others on behalf of its tenant's pooled tables
@@ -211,6 +212,13 @@ func (x *GateTable) GetReports() []*GateReport {
 	return nil
 }
 
+func (x *GateTable) GetSamples() []*GateSample {
+	if x != nil {
+		return x.Samples
+	}
+	return nil
+}
+
 func (x *GateTable) GetOwner() *Owner {
 	if x != nil {
 		return x.Owner
@@ -264,6 +272,7 @@ type GateReport struct {
 	Refused        int64                  `protobuf:"varint,25,opt,name=refused,proto3" json:"refused,omitempty"`                                     // for how much longer its own latest refusal counts
 	FullRests      bool                   `protobuf:"varint,26,opt,name=full_rests,json=fullRests,proto3" json:"full_rests,omitempty"`                // it takes no short rests, since somebody was refused
 	Requests       int32                  `protobuf:"varint,27,opt,name=requests,proto3" json:"requests,omitempty"`                                   // that its turns have been allowed so far, also under an exclusive grant
+	Lane           *GateLane              `protobuf:"bytes,30,opt,name=lane,proto3" json:"lane,omitempty"`                                            // of its exclusive grant, if that has one
 	// These are news since the last report, and may come with "gone". Losing them is harmless.
 	FirstByte     int64          `protobuf:"varint,15,opt,name=first_byte,json=firstByte,proto3" json:"first_byte,omitempty"` // how long the latest answer took to begin
 	Embeds        []*GateEmbed   `protobuf:"bytes,16,rep,name=embeds,proto3" json:"embeds,omitempty"`
@@ -457,6 +466,13 @@ func (x *GateReport) GetRequests() int32 {
 	return 0
 }
 
+func (x *GateReport) GetLane() *GateLane {
+	if x != nil {
+		return x.Lane
+	}
+	return nil
+}
+
 func (x *GateReport) GetFirstByte() int64 {
 	if x != nil {
 		return x.FirstByte
@@ -485,6 +501,120 @@ func (x *GateReport) GetRobotsFailure() *RobotsFailure {
 	return nil
 }
 
+// GateSample says how long the latest answer on a lane took to begin. Losing it is harmless.
+type GateSample struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	FirstByte     int64                  `protobuf:"varint,2,opt,name=first_byte,json=firstByte,proto3" json:"first_byte,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GateSample) Reset() {
+	*x = GateSample{}
+	mi := &file_gate_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GateSample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GateSample) ProtoMessage() {}
+
+func (x *GateSample) ProtoReflect() protoreflect.Message {
+	mi := &file_gate_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GateSample.ProtoReflect.Descriptor instead.
+func (*GateSample) Descriptor() ([]byte, []int) {
+	return file_gate_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GateSample) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *GateSample) GetFirstByte() int64 {
+	if x != nil {
+		return x.FirstByte
+	}
+	return 0
+}
+
+// GateLane bounds an exclusive grant to some connections of the host's address.
+type GateLane struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Connections   int32                  `protobuf:"varint,1,opt,name=connections,proto3" json:"connections,omitempty"`
+	Held          int64                  `protobuf:"varint,2,opt,name=held,proto3" json:"held,omitempty"`   // as in a ticket
+	Quick         bool                   `protobuf:"varint,3,opt,name=quick,proto3" json:"quick,omitempty"` // it is the address's quick connection, and only for embeds and robots.txt
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GateLane) Reset() {
+	*x = GateLane{}
+	mi := &file_gate_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GateLane) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GateLane) ProtoMessage() {}
+
+func (x *GateLane) ProtoReflect() protoreflect.Message {
+	mi := &file_gate_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GateLane.ProtoReflect.Descriptor instead.
+func (*GateLane) Descriptor() ([]byte, []int) {
+	return file_gate_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GateLane) GetConnections() int32 {
+	if x != nil {
+		return x.Connections
+	}
+	return 0
+}
+
+func (x *GateLane) GetHeld() int64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *GateLane) GetQuick() bool {
+	if x != nil {
+		return x.Quick
+	}
+	return false
+}
+
 // GateEnd is the end of a turn's last request.
 type GateEnd struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -498,7 +628,7 @@ type GateEnd struct {
 
 func (x *GateEnd) Reset() {
 	*x = GateEnd{}
-	mi := &file_gate_proto_msgTypes[3]
+	mi := &file_gate_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +640,7 @@ func (x *GateEnd) String() string {
 func (*GateEnd) ProtoMessage() {}
 
 func (x *GateEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_gate_proto_msgTypes[3]
+	mi := &file_gate_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +653,7 @@ func (x *GateEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateEnd.ProtoReflect.Descriptor instead.
 func (*GateEnd) Descriptor() ([]byte, []int) {
-	return file_gate_proto_rawDescGZIP(), []int{3}
+	return file_gate_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GateEnd) GetAgo() int64 {
@@ -565,7 +695,7 @@ type RobotsFailure struct {
 
 func (x *RobotsFailure) Reset() {
 	*x = RobotsFailure{}
-	mi := &file_gate_proto_msgTypes[4]
+	mi := &file_gate_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +707,7 @@ func (x *RobotsFailure) String() string {
 func (*RobotsFailure) ProtoMessage() {}
 
 func (x *RobotsFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_gate_proto_msgTypes[4]
+	mi := &file_gate_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +720,7 @@ func (x *RobotsFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RobotsFailure.ProtoReflect.Descriptor instead.
 func (*RobotsFailure) Descriptor() ([]byte, []int) {
-	return file_gate_proto_rawDescGZIP(), []int{4}
+	return file_gate_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RobotsFailure) GetOrigin() string {
@@ -618,7 +748,7 @@ type GateEmbed struct {
 
 func (x *GateEmbed) Reset() {
 	*x = GateEmbed{}
-	mi := &file_gate_proto_msgTypes[5]
+	mi := &file_gate_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +760,7 @@ func (x *GateEmbed) String() string {
 func (*GateEmbed) ProtoMessage() {}
 
 func (x *GateEmbed) ProtoReflect() protoreflect.Message {
-	mi := &file_gate_proto_msgTypes[5]
+	mi := &file_gate_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +773,7 @@ func (x *GateEmbed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateEmbed.ProtoReflect.Descriptor instead.
 func (*GateEmbed) Descriptor() ([]byte, []int) {
-	return file_gate_proto_rawDescGZIP(), []int{5}
+	return file_gate_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GateEmbed) GetDomain() uint32 {
@@ -674,7 +804,7 @@ type GateReply struct {
 
 func (x *GateReply) Reset() {
 	*x = GateReply{}
-	mi := &file_gate_proto_msgTypes[6]
+	mi := &file_gate_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +816,7 @@ func (x *GateReply) String() string {
 func (*GateReply) ProtoMessage() {}
 
 func (x *GateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_gate_proto_msgTypes[6]
+	mi := &file_gate_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +829,7 @@ func (x *GateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateReply.ProtoReflect.Descriptor instead.
 func (*GateReply) Descriptor() ([]byte, []int) {
-	return file_gate_proto_rawDescGZIP(), []int{6}
+	return file_gate_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GateReply) GetEpoch() int64 {
@@ -758,13 +888,14 @@ type GateOrder struct {
 	FullRests     int64                  `protobuf:"varint,18,opt,name=full_rests,json=fullRests,proto3" json:"full_rests,omitempty"`            // for how much longer the table must take no short rests
 	Connections   int32                  `protobuf:"varint,19,opt,name=connections,proto3" json:"connections,omitempty"`                         // unless 0, those that the table may use for embeds on account of its sites
 	Provisional   bool                   `protobuf:"varint,30,opt,name=provisional,proto3" json:"provisional,omitempty"`                         // the grant lapses, with its requests, unless a further order of this gate follows in time
+	Lane          *GateLane              `protobuf:"bytes,22,opt,name=lane,proto3" json:"lane,omitempty"`                                        // of an exclusive grant at a crowded address
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GateOrder) Reset() {
 	*x = GateOrder{}
-	mi := &file_gate_proto_msgTypes[7]
+	mi := &file_gate_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +907,7 @@ func (x *GateOrder) String() string {
 func (*GateOrder) ProtoMessage() {}
 
 func (x *GateOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_gate_proto_msgTypes[7]
+	mi := &file_gate_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +920,7 @@ func (x *GateOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateOrder.ProtoReflect.Descriptor instead.
 func (*GateOrder) Descriptor() ([]byte, []int) {
-	return file_gate_proto_rawDescGZIP(), []int{7}
+	return file_gate_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GateOrder) GetTable() int64 {
@@ -918,6 +1049,13 @@ func (x *GateOrder) GetProvisional() bool {
 	return false
 }
 
+func (x *GateOrder) GetLane() *GateLane {
+	if x != nil {
+		return x.Lane
+	}
+	return nil
+}
+
 // GateTicket allows one turn.
 type GateTicket struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -930,7 +1068,7 @@ type GateTicket struct {
 
 func (x *GateTicket) Reset() {
 	*x = GateTicket{}
-	mi := &file_gate_proto_msgTypes[8]
+	mi := &file_gate_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1080,7 @@ func (x *GateTicket) String() string {
 func (*GateTicket) ProtoMessage() {}
 
 func (x *GateTicket) ProtoReflect() protoreflect.Message {
-	mi := &file_gate_proto_msgTypes[8]
+	mi := &file_gate_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1093,7 @@ func (x *GateTicket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateTicket.ProtoReflect.Descriptor instead.
 func (*GateTicket) Descriptor() ([]byte, []int) {
-	return file_gate_proto_rawDescGZIP(), []int{8}
+	return file_gate_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GateTicket) GetWait() int64 {
@@ -990,7 +1128,7 @@ type GateLimits struct {
 
 func (x *GateLimits) Reset() {
 	*x = GateLimits{}
-	mi := &file_gate_proto_msgTypes[9]
+	mi := &file_gate_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1140,7 @@ func (x *GateLimits) String() string {
 func (*GateLimits) ProtoMessage() {}
 
 func (x *GateLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_gate_proto_msgTypes[9]
+	mi := &file_gate_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1153,7 @@ func (x *GateLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateLimits.ProtoReflect.Descriptor instead.
 func (*GateLimits) Descriptor() ([]byte, []int) {
-	return file_gate_proto_rawDescGZIP(), []int{9}
+	return file_gate_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GateLimits) GetConnections() int32 {
@@ -1050,7 +1188,7 @@ type HoldRequest struct {
 
 func (x *HoldRequest) Reset() {
 	*x = HoldRequest{}
-	mi := &file_gate_proto_msgTypes[10]
+	mi := &file_gate_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1200,7 @@ func (x *HoldRequest) String() string {
 func (*HoldRequest) ProtoMessage() {}
 
 func (x *HoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gate_proto_msgTypes[10]
+	mi := &file_gate_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1213,7 @@ func (x *HoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRequest.ProtoReflect.Descriptor instead.
 func (*HoldRequest) Descriptor() ([]byte, []int) {
-	return file_gate_proto_rawDescGZIP(), []int{10}
+	return file_gate_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HoldRequest) GetHolds() map[string]int64 {
@@ -1094,7 +1232,7 @@ type HoldReply struct {
 
 func (x *HoldReply) Reset() {
 	*x = HoldReply{}
-	mi := &file_gate_proto_msgTypes[11]
+	mi := &file_gate_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1244,7 @@ func (x *HoldReply) String() string {
 func (*HoldReply) ProtoMessage() {}
 
 func (x *HoldReply) ProtoReflect() protoreflect.Message {
-	mi := &file_gate_proto_msgTypes[11]
+	mi := &file_gate_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1257,7 @@ func (x *HoldReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldReply.ProtoReflect.Descriptor instead.
 func (*HoldReply) Descriptor() ([]byte, []int) {
-	return file_gate_proto_rawDescGZIP(), []int{11}
+	return file_gate_proto_rawDescGZIP(), []int{13}
 }
 
 var File_gate_proto protoreflect.FileDescriptor
@@ -1135,7 +1273,7 @@ const file_gate_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x03R\bsequence\x12\x1a\n" +
 	"\banswered\x18\x04 \x01(\x03R\banswered\x12\x1a\n" +
 	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x12,\n" +
-	"\x06tables\x18\x06 \x03(\v2\x14.fairshare.GateTableR\x06tables\"\xec\x02\n" +
+	"\x06tables\x18\x06 \x03(\v2\x14.fairshare.GateTableR\x06tables\"\x9d\x03\n" +
 	"\tGateTable\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x14\n" +
 	"\x05crawl\x18\x02 \x01(\tR\x05crawl\x12\x14\n" +
@@ -1146,11 +1284,12 @@ const file_gate_proto_rawDesc = "" +
 	"\vembed_delay\x18\n" +
 	" \x01(\x03R\n" +
 	"embedDelay\x12/\n" +
-	"\areports\x18\a \x03(\v2\x15.fairshare.GateReportR\areports\x12&\n" +
+	"\areports\x18\a \x03(\v2\x15.fairshare.GateReportR\areports\x12/\n" +
+	"\asamples\x18\x0e \x03(\v2\x15.fairshare.GateSampleR\asamples\x12&\n" +
 	"\x05owner\x18\b \x01(\v2\x10.fairshare.OwnerR\x05owner\x12%\n" +
 	"\x0eignores_robots\x18\t \x01(\bR\rignoresRobots\x12\x16\n" +
 	"\x06pooled\x18\v \x01(\bR\x06pooled\x12\x1a\n" +
-	"\bstarting\x18\x1e \x01(\bR\bstarting\"\xab\x06\n" +
+	"\bstarting\x18\x1e \x01(\bR\bstarting\"\xd4\x06\n" +
 	"\n" +
 	"GateReport\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
@@ -1179,12 +1318,22 @@ const file_gate_proto_rawDesc = "" +
 	"\arefused\x18\x19 \x01(\x03R\arefused\x12\x1d\n" +
 	"\n" +
 	"full_rests\x18\x1a \x01(\bR\tfullRests\x12\x1a\n" +
-	"\brequests\x18\x1b \x01(\x05R\brequests\x12\x1d\n" +
+	"\brequests\x18\x1b \x01(\x05R\brequests\x12'\n" +
+	"\x04lane\x18\x1e \x01(\v2\x13.fairshare.GateLaneR\x04lane\x12\x1d\n" +
 	"\n" +
 	"first_byte\x18\x0f \x01(\x03R\tfirstByte\x12,\n" +
 	"\x06embeds\x18\x10 \x03(\v2\x14.fairshare.GateEmbedR\x06embeds\x12.\n" +
 	"\x06robots\x18\x11 \x01(\v2\x16.fairshare.RobotsRulesR\x06robots\x12?\n" +
-	"\x0erobots_failure\x18\x12 \x01(\v2\x18.fairshare.RobotsFailureR\rrobotsFailureJ\x04\b\x06\x10\a\"W\n" +
+	"\x0erobots_failure\x18\x12 \x01(\v2\x18.fairshare.RobotsFailureR\rrobotsFailureJ\x04\b\x06\x10\a\"?\n" +
+	"\n" +
+	"GateSample\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\x12\x1d\n" +
+	"\n" +
+	"first_byte\x18\x02 \x01(\x03R\tfirstByte\"V\n" +
+	"\bGateLane\x12 \n" +
+	"\vconnections\x18\x01 \x01(\x05R\vconnections\x12\x12\n" +
+	"\x04held\x18\x02 \x01(\x03R\x04held\x12\x14\n" +
+	"\x05quick\x18\x03 \x01(\bR\x05quick\"W\n" +
 	"\aGateEnd\x12\x10\n" +
 	"\x03ago\x18\x01 \x01(\x12R\x03ago\x12\x12\n" +
 	"\x04took\x18\x02 \x01(\x03R\x04took\x12\x12\n" +
@@ -1201,7 +1350,7 @@ const file_gate_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x03R\bsequence\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12,\n" +
 	"\x06orders\x18\x04 \x03(\v2\x14.fairshare.GateOrderR\x06orders\x12\x1c\n" +
-	"\tallowance\x18\x05 \x01(\x05R\tallowance\"\xd5\x04\n" +
+	"\tallowance\x18\x05 \x01(\x05R\tallowance\"\xfe\x04\n" +
 	"\tGateOrder\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x03R\x05table\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x12\n" +
@@ -1222,7 +1371,8 @@ const file_gate_proto_rawDesc = "" +
 	"\n" +
 	"full_rests\x18\x12 \x01(\x03R\tfullRests\x12 \n" +
 	"\vconnections\x18\x13 \x01(\x05R\vconnections\x12 \n" +
-	"\vprovisional\x18\x1e \x01(\bR\vprovisionalJ\x04\b\x06\x10\aJ\x04\b\x0f\x10\x10\"J\n" +
+	"\vprovisional\x18\x1e \x01(\bR\vprovisional\x12'\n" +
+	"\x04lane\x18\x16 \x01(\v2\x13.fairshare.GateLaneR\x04laneJ\x04\b\x06\x10\aJ\x04\b\x0f\x10\x10\"J\n" +
 	"\n" +
 	"GateTicket\x12\x12\n" +
 	"\x04wait\x18\x01 \x01(\x03R\x04wait\x12\x14\n" +
@@ -1254,46 +1404,51 @@ func file_gate_proto_rawDescGZIP() []byte {
 	return file_gate_proto_rawDescData
 }
 
-var file_gate_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_gate_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_gate_proto_goTypes = []any{
 	(*GateRequest)(nil),   // 0: fairshare.GateRequest
 	(*GateTable)(nil),     // 1: fairshare.GateTable
 	(*GateReport)(nil),    // 2: fairshare.GateReport
-	(*GateEnd)(nil),       // 3: fairshare.GateEnd
-	(*RobotsFailure)(nil), // 4: fairshare.RobotsFailure
-	(*GateEmbed)(nil),     // 5: fairshare.GateEmbed
-	(*GateReply)(nil),     // 6: fairshare.GateReply
-	(*GateOrder)(nil),     // 7: fairshare.GateOrder
-	(*GateTicket)(nil),    // 8: fairshare.GateTicket
-	(*GateLimits)(nil),    // 9: fairshare.GateLimits
-	(*HoldRequest)(nil),   // 10: fairshare.HoldRequest
-	(*HoldReply)(nil),     // 11: fairshare.HoldReply
-	nil,                   // 12: fairshare.HoldRequest.HoldsEntry
-	(*Owner)(nil),         // 13: fairshare.Owner
-	(*RobotsRules)(nil),   // 14: fairshare.RobotsRules
-	(*Failure)(nil),       // 15: fairshare.Failure
+	(*GateSample)(nil),    // 3: fairshare.GateSample
+	(*GateLane)(nil),      // 4: fairshare.GateLane
+	(*GateEnd)(nil),       // 5: fairshare.GateEnd
+	(*RobotsFailure)(nil), // 6: fairshare.RobotsFailure
+	(*GateEmbed)(nil),     // 7: fairshare.GateEmbed
+	(*GateReply)(nil),     // 8: fairshare.GateReply
+	(*GateOrder)(nil),     // 9: fairshare.GateOrder
+	(*GateTicket)(nil),    // 10: fairshare.GateTicket
+	(*GateLimits)(nil),    // 11: fairshare.GateLimits
+	(*HoldRequest)(nil),   // 12: fairshare.HoldRequest
+	(*HoldReply)(nil),     // 13: fairshare.HoldReply
+	nil,                   // 14: fairshare.HoldRequest.HoldsEntry
+	(*Owner)(nil),         // 15: fairshare.Owner
+	(*RobotsRules)(nil),   // 16: fairshare.RobotsRules
+	(*Failure)(nil),       // 17: fairshare.Failure
 }
 var file_gate_proto_depIdxs = []int32{
 	1,  // 0: fairshare.GateRequest.tables:type_name -> fairshare.GateTable
 	2,  // 1: fairshare.GateTable.reports:type_name -> fairshare.GateReport
-	13, // 2: fairshare.GateTable.owner:type_name -> fairshare.Owner
-	3,  // 3: fairshare.GateReport.ends:type_name -> fairshare.GateEnd
-	5,  // 4: fairshare.GateReport.embeds:type_name -> fairshare.GateEmbed
-	14, // 5: fairshare.GateReport.robots:type_name -> fairshare.RobotsRules
-	4,  // 6: fairshare.GateReport.robots_failure:type_name -> fairshare.RobotsFailure
-	15, // 7: fairshare.RobotsFailure.failure:type_name -> fairshare.Failure
-	7,  // 8: fairshare.GateReply.orders:type_name -> fairshare.GateOrder
-	8,  // 9: fairshare.GateOrder.tickets:type_name -> fairshare.GateTicket
-	9,  // 10: fairshare.GateOrder.cap:type_name -> fairshare.GateLimits
-	9,  // 11: fairshare.GateOrder.shared:type_name -> fairshare.GateLimits
-	14, // 12: fairshare.GateOrder.robots:type_name -> fairshare.RobotsRules
-	4,  // 13: fairshare.GateOrder.robots_failure:type_name -> fairshare.RobotsFailure
-	12, // 14: fairshare.HoldRequest.holds:type_name -> fairshare.HoldRequest.HoldsEntry
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	3,  // 2: fairshare.GateTable.samples:type_name -> fairshare.GateSample
+	15, // 3: fairshare.GateTable.owner:type_name -> fairshare.Owner
+	5,  // 4: fairshare.GateReport.ends:type_name -> fairshare.GateEnd
+	4,  // 5: fairshare.GateReport.lane:type_name -> fairshare.GateLane
+	7,  // 6: fairshare.GateReport.embeds:type_name -> fairshare.GateEmbed
+	16, // 7: fairshare.GateReport.robots:type_name -> fairshare.RobotsRules
+	6,  // 8: fairshare.GateReport.robots_failure:type_name -> fairshare.RobotsFailure
+	17, // 9: fairshare.RobotsFailure.failure:type_name -> fairshare.Failure
+	9,  // 10: fairshare.GateReply.orders:type_name -> fairshare.GateOrder
+	10, // 11: fairshare.GateOrder.tickets:type_name -> fairshare.GateTicket
+	11, // 12: fairshare.GateOrder.cap:type_name -> fairshare.GateLimits
+	11, // 13: fairshare.GateOrder.shared:type_name -> fairshare.GateLimits
+	16, // 14: fairshare.GateOrder.robots:type_name -> fairshare.RobotsRules
+	6,  // 15: fairshare.GateOrder.robots_failure:type_name -> fairshare.RobotsFailure
+	4,  // 16: fairshare.GateOrder.lane:type_name -> fairshare.GateLane
+	14, // 17: fairshare.HoldRequest.holds:type_name -> fairshare.HoldRequest.HoldsEntry
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_gate_proto_init() }
@@ -1309,7 +1464,7 @@ func file_gate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gate_proto_rawDesc), len(file_gate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
