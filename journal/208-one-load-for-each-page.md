@@ -52,3 +52,5 @@ The renderer first skipped its new look at the archive if its reader was already
 - `TestACrawlHasWhatAScriptAddsOrElseWarns` wanted a chain of 12 requests cut short. It now wants one of 40 whole, and one of 200 queries cut short.
 - `TestWhatAScriptWaitsForOrPutsIntoAnotherOriginsFrameIsFound` wanted a second round for a font and a sound, and now wants one wait.
 - `TestDefaultsFollowTheMachine` gives 6 GiB two browsers in place of four, since each now brings room for waiting pages.
+
+An independent check found the first six replacements as strict. It took back the last: that test was right, and [wants four browsers again](bugs/2332-renderer-outgrows-its-machine.md).

@@ -53,7 +53,7 @@ func TestAControlFailsIfTheStoreOrTheBrowserDoes(t *testing.T) {
 			case "browser":
 				b.err = errors.New("it has crashed")
 			}
-			saved.idle.put(b, "")
+			saved.idle.put(b, "", 0)
 			if err := saved.tryOut(ctx); (err == nil) != (broken == "nothing") {
 				t.Errorf("with %s broken: %v", broken, err)
 			}
@@ -95,7 +95,7 @@ func (b *mortalBrowser) Render(context.Context, browser.Page, browser.Archive) (
 func TestAPageIsBlamedOnlyOnceSeveralBrowsersHaveDiedOfIt(t *testing.T) {
 	for deaths, want := range map[int]error{1: nil, 2: nil, 1000: browser.ErrPage} {
 		var r Renderer
-		r.idle.put(&mortalBrowser{deaths: deaths}, "")
+		r.idle.put(&mortalBrowser{deaths: deaths}, "", 0)
 		if _, err := r.load(t.Context(), browser.Page{}, nil); !errors.Is(err, want) {
 			t.Errorf("after %d deaths: %v", deaths, err)
 		}

@@ -138,7 +138,8 @@ func New(ctx context.Context, cfg Config, parts Parts) (*Renderer, error) {
 		index: archive.NewIndex(parts.Store, cacheBytes), records: lru.New(cacheBytes), patterns: crawl.NewPatternCache(cacheBytes),
 		turns: newTurns(cfg.Browsers, cfg.SpareBytes),
 	}
-	r.idle.put(first, "")
+	r.idle.mostBytes = int64(cfg.Browsers) * roomPerBrowser / 2
+	r.idle.put(first, "", 0)
 	rpc.RegisterRendererServer(parts.Server, r)
 	return r, nil
 }
@@ -209,7 +210,11 @@ func (r *Renderer) load(ctx context.Context, page browser.Page, saved browser.Ar
 			return result, err
 		}
 	}
-	defer r.idle.put(b, page.Crawl)
+	defer func() {
+		for _, extra := range r.idle.put(b, page.Crawl, result.KeptBytes) {
+			extra.Close()
+		}
+	}()
 	for try := 1; ; try++ {
 		result, err = b.Render(ctx, page, saved)
 		r.renders.Add(1)
@@ -222,6 +227,8 @@ func (r *Renderer) load(ctx context.Context, page browser.Page, saved browser.Ar
 
 // idleBrowsers are in the order in which they fell idle. Further ones are started when they are needed.
 type idleBrowsers struct {
+	mostBytes int64 // of all together. Each page that has waited leaves a browser of its own
+
 	mu  sync.Mutex
 	all []idleBrowser
 }
@@ -230,12 +237,22 @@ type idleBrowser struct {
 	Browser
 	crawl string // for which it is warm
 	since time.Time
+	bytes int64
 }
 
-func (idle *idleBrowsers) put(b Browser, crawl string) {
+// put returns the oldest browsers, as many as there is no longer room for. The caller closes them.
+func (idle *idleBrowsers) put(b Browser, crawl string, bytes int64) (extra []Browser) {
 	idle.mu.Lock()
 	defer idle.mu.Unlock()
-	idle.all = append(idle.all, idleBrowser{b, crawl, time.Now()})
+	idle.all = append(idle.all, idleBrowser{b, crawl, time.Now(), bytes})
+	var sum int64
+	for _, b := range idle.all {
+		sum += b.bytes
+	}
+	for ; sum > idle.mostBytes; idle.all = slices.Delete(idle.all, 0, 1) {
+		sum, extra = sum-idle.all[0].bytes, append(extra, idle.all[0].Browser)
+	}
+	return extra
 }
 
 // takeSpare returns a browser beyond so many that has been idle for long, or nil. Waiting pages leave such browsers behind.

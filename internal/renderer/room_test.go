@@ -98,3 +98,14 @@ func TestARendererWithNoMemoryToSpareLendsWaitingPagesOnlyThatOfItsFreeTurns(t *
 		}
 	})
 }
+
+func TestTheBrowsersThatWaitingPagesLeaveBehindStayWithinTheirMemory(t *testing.T) {
+	const each = 400 << 20
+	idle, closed := idleBrowsers{mostBytes: roomPerBrowser}, 0
+	for range 16 {
+		closed += len(idle.put(nil, "c", each))
+	}
+	if closed != 14 || len(idle.all) != 2 {
+		t.Errorf("%d are closed, and %d are idle", closed, len(idle.all))
+	}
+}

@@ -147,6 +147,7 @@ type Result struct {
 	Text        built.Text        // that the page itself has shown
 	Answered    int               // the resources that it has got, which tells how far it has come
 	CPU         time.Duration
+	KeptBytes   int64 // the memory that the idle browser has afterwards
 }
 
 // A Miss is a request that the Archive answered with ErrMissing.
@@ -274,8 +275,10 @@ func (b *Browser) Render(ctx context.Context, page Page, archive Archive) (Resul
 	t.requests.search(ctx, t.documents, t.sought)
 	result := t.requests.result()
 	result.CPU = time.Duration(t.cpu.Load())
-	if err != nil || b.jail.usage().memoryBytes > b.config.MemoryBytes/2 {
+	if kept := b.jail.usage().memoryBytes; err != nil || kept > b.config.MemoryBytes/2 {
 		b.Close()
+	} else {
+		result.KeptBytes = kept
 	}
 	return result, err
 }
