@@ -210,6 +210,38 @@ func TestAFileThatIsDiscardedLeavesTheStoreAsItWas(t *testing.T) {
 	})
 }
 
+func TestFilesThatAreSealedAheadMeetExactlyOrAreOrphans(t *testing.T) {
+	forMixes(t, func(t *testing.T, m *mixed) {
+		ahead := func(files int32, fileBytes int64) *wire.SealedFile {
+			request, err := plainSealer(m).Seal(t.Context(), &wire.Job{Crawl: "c", Head: m.Head, FileBytes: fileBytes, FilesAhead: files})
+			m.check(err)
+			return request.GetFile()
+		}
+		lost, third, second := ahead(1, 1), ahead(2, 20_000), ahead(1, 20_000)
+		if m.sealNext(20_000); third == nil || second.Start != m.Head.SealedBytes || third.Start != fileEnd(second) {
+			t.Fatalf("the first file ends at %d, and the next are %v and %v", m.Head.SealedBytes, second, third)
+		}
+		m.Head.SealedBytes, m.Files = fileEnd(third), append(m.Files, second, third)
+		if file := ahead(1000, 20_000); file != nil {
+			t.Errorf("far beyond the end it has made %v", file)
+		}
+		m.seal(20_000)
+		orphans, err := Orphans(t.Context(), m, "c", m.Files, m.names())
+		want := slices.DeleteFunc(m.names(), func(name string) bool { return !strings.HasPrefix(name, lost.Object) })
+		if err != nil || len(want) == 0 || !slices.Equal(orphans, want) {
+			t.Errorf("the orphans are %v, want %v: %v", orphans, want, err)
+		}
+		m.keepOnly(func(name string) bool { return !slices.Contains(orphans, name) })
+		var whole bytes.Buffer
+		m.check(NewIndex(m, 1<<20).Salvage(t.Context(), m.source, &whole))
+		for i, record := range m.records {
+			if !bytes.HasPrefix(whole.Bytes()[record.Offset:], m.bytesOf(record)) {
+				t.Errorf("record %d is not in its place", i)
+			}
+		}
+	})
+}
+
 func TestOnlyExtentsThatNoCommitCanNameAreOrphans(t *testing.T) {
 	forMixes(t, func(t *testing.T, m *mixed) {
 		old, recent := pack.ExtentName("c", 3, "lost"), pack.ExtentName("c", 25, "on-its-way")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/harborlight/fairshare/internal/archive/index"
@@ -34,13 +35,19 @@ func Orphans(ctx context.Context, s store.Store, crawl string, among []*wire.Sea
 	for _, name := range names {
 		start, ofFile := StartOf(crawl, name)
 		switch {
-		case ofFile && !strings.HasPrefix(name, byStart[start]),
+		case ofFile && (!strings.HasPrefix(name, byStart[start]) || liesWithin(files, start)),
 			strings.HasPrefix(name, volumePrefix(crawl)) && !named[index.Name(name)],
 			isLateCopy(crawl, name, size) && !named[name]:
 			orphans = append(orphans, name)
 		}
 	}
 	return orphans, nil
+}
+
+// liesWithin reports whether an offset is after the start of one of the files, and before its end. A job that was ahead may have begun a file there.
+func liesWithin(files []*wire.SealedFile, offset int64) bool {
+	i := sort.Search(len(files), func(i int) bool { return fileEnd(files[i]) > offset })
+	return i < len(files) && files[i].Start < offset
 }
 
 // Uncommitted is for a crawl that still has its log. Of some objects, it returns the extents that no commit

@@ -97,17 +97,21 @@ func BytesToSeal(job *wire.Job) int64 {
 
 // Seal stores the next file of an archive, or a volume, or finds that a gap must come first. None
 // counts until the ledger has accepted the request that it returns. It uses no disk.
+// A job that is ahead returns no request if its file is not full yet, or is damaged. It leaves that file to the job whose turn comes.
 func (s Sealer) Seal(ctx context.Context, job *wire.Job) (*wire.SealRequest, error) {
 	if len(job.Merge) > 0 {
 		return s.merge(ctx, job)
 	}
 	spans, err := s.nextSpans(ctx, job)
-	if err != nil {
+	if err != nil || spans == nil {
 		return nil, err
 	}
 	for run := spans; ; {
 		request, err := s.writeFile(ctx, job, run)
 		damage, damaged := errors.AsType[damageError](err)
+		if damaged && job.FilesAhead > 0 {
+			return nil, nil
+		}
 		if !damaged || job.Gap != nil && pack.NamedGap(job.Head.Gaps) >= 0 {
 			return request, err
 		}
@@ -167,7 +171,7 @@ func (s Sealer) Discard(ctx context.Context, file *wire.SealedFile) (err error) 
 
 func spanEnd(span *wire.Span) int64 { return span.Start + span.Ref.Length }
 
-// nextSpans returns the run for the next file, which ends where a record does.
+// nextSpans returns the run for the next file, which ends where a record does. For a job that is ahead, it returns a full one or none.
 func (s Sealer) nextSpans(ctx context.Context, job *wire.Job) ([]*wire.Span, error) {
 	log, err := pack.ReadLog(ctx, s.Store, job.Head.Position)
 	if err != nil {
@@ -181,25 +185,42 @@ func (s Sealer) nextSpans(ctx context.Context, job *wire.Job) ([]*wire.Span, err
 	if err != nil {
 		return nil, err
 	}
+	for ahead := job.FilesAhead; ; ahead-- {
+		n, full := firstFile(spans, start, fileBytes, job.Gap != nil)
+		switch {
+		case job.FilesAhead > 0 && !full:
+			return nil, nil
+		case n == 0:
+			return nil, fmt.Errorf("the log of %s has no whole records from %d on: %w", job.Crawl, start, pack.ErrDamaged)
+		case ahead <= 0:
+			return spans[:n], nil
+		}
+		start, spans = spanEnd(spans[n-1]), spans[n:]
+	}
+}
+
+// firstFile returns how many spans the file from start on has, and whether it ends for its size and not for lack of records.
+// It goes by nothing else, so jobs that have one head agree on where their files meet.
+func firstFile(spans []*wire.Span, start, fileBytes int64, isGap bool) (n int, full bool) {
 	var entryBytes int64
 	whole := 0 // spans, up to the end of a record
 	for i, span := range spans {
 		if spans[0].Start != start || span.Ref.Length > pack.SpanBytes {
 			break
 		}
-		if job.Gap == nil && fileBytes <= SafeFileBytes && whole > 1 && spanEnd(span)-start > SafeFileBytes+pack.SpanBytes {
-			return spans[:whole], nil
+		if !isGap && fileBytes <= SafeFileBytes && whole > 1 && spanEnd(span)-start > SafeFileBytes+pack.SpanBytes {
+			return whole, true
 		}
 		if !span.Continued {
 			whole = i + 1
 		}
 		entryBytes += span.Entries.GetLength()
-		full := spanEnd(span)-start >= fileBytes || entryBytes >= MaxEntryBytes && job.Gap == nil
+		full := spanEnd(span)-start >= fileBytes || entryBytes >= MaxEntryBytes && !isGap
 		if !span.Continued && (full || i == len(spans)-1) {
-			return spans[:i+1], nil
+			return i + 1, full
 		}
 	}
-	return nil, fmt.Errorf("the log of %s has no whole records from %d on: %w", job.Crawl, start, pack.ErrDamaged)
+	return 0, false
 }
 
 // Settle copies a log into an object of its own, so that a crawl which may rest

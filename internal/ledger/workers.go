@@ -161,6 +161,9 @@ func (l *Ledger) Seal(ctx context.Context, request *wire.SealRequest) (*wire.Sea
 	reply := new(wire.SealReply)
 	return reply, l.Update(ctx, OwnWork, func(s *rules.State, t *rules.Tx) (err error) {
 		reply.Useless, err = s.Storage.Seal(t, request)
+		if reply.Early = errors.Is(err, rules.ErrSealedEarly); reply.Early {
+			return nil
+		}
 		return err
 	})
 }

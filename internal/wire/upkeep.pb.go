@@ -146,8 +146,9 @@ type Job struct {
 	Epoch         int64                  `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`                          // of the leader that gave out the job
 	Created       int64                  `protobuf:"varint,6,opt,name=created,proto3" json:"created,omitempty"`                      // of the crawl's record, like info
 	Info          []byte                 `protobuf:"bytes,7,opt,name=info,proto3" json:"info,omitempty"`
-	Digests       *Digests               `protobuf:"bytes,8,opt,name=digests,proto3" json:"digests,omitempty"` // of the archive up to where the file will begin, if they are known
-	Merge         []*SealedFile          `protobuf:"bytes,9,rep,name=merge,proto3" json:"merge,omitempty"`     // if set, make a volume of these instead
+	Digests       *Digests               `protobuf:"bytes,8,opt,name=digests,proto3" json:"digests,omitempty"`                           // of the archive up to where the file will begin, if they are known
+	Merge         []*SealedFile          `protobuf:"bytes,9,rep,name=merge,proto3" json:"merge,omitempty"`                               // if set, make a volume of these instead
+	FilesAhead    int32                  `protobuf:"varint,10,opt,name=files_ahead,json=filesAhead,proto3" json:"files_ahead,omitempty"` // pass over so many files, which other jobs are making from the same head
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -245,6 +246,13 @@ func (x *Job) GetMerge() []*SealedFile {
 	return nil
 }
 
+func (x *Job) GetFilesAhead() int32 {
+	if x != nil {
+		return x.FilesAhead
+	}
+	return 0
+}
+
 // SealRequest adds a stored file to a crawl's archive. It may be repeated.
 type SealRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -333,6 +341,7 @@ func (x *SealRequest) GetMerged() []*SealedFile {
 type SealReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Useless       bool                   `protobuf:"varint,1,opt,name=useless,proto3" json:"useless,omitempty"` // the file is not part of the archive, and never can be
+	Early         bool                   `protobuf:"varint,2,opt,name=early,proto3" json:"early,omitempty"`     // the files before it are yet to be sealed. Ask again, and keep the file: an earlier try may still land
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -370,6 +379,13 @@ func (*SealReply) Descriptor() ([]byte, []int) {
 func (x *SealReply) GetUseless() bool {
 	if x != nil {
 		return x.Useless
+	}
+	return false
+}
+
+func (x *SealReply) GetEarly() bool {
+	if x != nil {
+		return x.Early
 	}
 	return false
 }
@@ -710,7 +726,7 @@ const file_upkeep_proto_rawDesc = "" +
 	"\bcpu_load\x18\x03 \x01(\x01R\acpuLoad\x12\x18\n" +
 	"\afailure\x18\x04 \x01(\tR\afailure\"-\n" +
 	"\tWorkReply\x12 \n" +
-	"\x03job\x18\x01 \x01(\v2\x0e.fairshare.JobR\x03job\"\xa0\x02\n" +
+	"\x03job\x18\x01 \x01(\v2\x0e.fairshare.JobR\x03job\"\xc1\x02\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12#\n" +
 	"\x04head\x18\x02 \x01(\v2\x0f.fairshare.HeadR\x04head\x12\x1d\n" +
@@ -721,16 +737,20 @@ const file_upkeep_proto_rawDesc = "" +
 	"\acreated\x18\x06 \x01(\x03R\acreated\x12\x12\n" +
 	"\x04info\x18\a \x01(\fR\x04info\x12,\n" +
 	"\adigests\x18\b \x01(\v2\x12.fairshare.DigestsR\adigests\x12+\n" +
-	"\x05merge\x18\t \x03(\v2\x15.fairshare.SealedFileR\x05merge\"\xcb\x01\n" +
+	"\x05merge\x18\t \x03(\v2\x15.fairshare.SealedFileR\x05merge\x12\x1f\n" +
+	"\vfiles_ahead\x18\n" +
+	" \x01(\x05R\n" +
+	"filesAhead\"\xcb\x01\n" +
 	"\vSealRequest\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12)\n" +
 	"\x04file\x18\x02 \x01(\v2\x15.fairshare.SealedFileR\x04file\x12\x14\n" +
 	"\x05spans\x18\x03 \x01(\x03R\x05spans\x12 \n" +
 	"\x03gap\x18\x04 \x01(\v2\x0e.fairshare.GapR\x03gap\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x03R\x05epoch\x12-\n" +
-	"\x06merged\x18\x06 \x03(\v2\x15.fairshare.SealedFileR\x06merged\"%\n" +
+	"\x06merged\x18\x06 \x03(\v2\x15.fairshare.SealedFileR\x06merged\";\n" +
 	"\tSealReply\x12\x18\n" +
-	"\auseless\x18\x01 \x01(\bR\auseless\"y\n" +
+	"\auseless\x18\x01 \x01(\bR\auseless\x12\x14\n" +
+	"\x05early\x18\x02 \x01(\bR\x05early\"y\n" +
 	"\rSettleRequest\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x03R\bsequence\x12 \n" +

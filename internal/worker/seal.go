@@ -21,6 +21,8 @@ const (
 	// failureRest lets workers whose jobs succeed take the next ones.
 	failureRest = time.Second
 	sealTimeout = time.Minute // without a read, and the time for its bytes
+	// A file that is ready before its turn is offered again after ever longer pauses. Then it is left to be deleted as an orphan.
+	earlyPause, earlyPatience = 10 * time.Millisecond, 5 * time.Second
 )
 
 // A sealer does the leader's jobs, one at a time. A job is for any crawl, held here or not: it
@@ -79,11 +81,17 @@ func (s *sealer) do(job *wire.Job) (err error) {
 }
 
 func (s *sealer) seal(ctx context.Context, sealer archive.Sealer, job *wire.Job) error {
+	began := time.Now()
 	request, err := sealer.Seal(ctx, job)
-	if err != nil {
+	if err != nil || request == nil {
 		return err
 	}
+	// Unless they have failed, the files before this one take about as long as it did.
+	patience := time.Now().Add(earlyPatience + time.Since(began))
 	reply, err := s.session.Seal(request)
+	for pause := earlyPause; err == nil && reply.Early && time.Now().Before(patience) && wait.Sleep(ctx, pause); pause += earlyPause / 4 {
+		reply, err = s.session.Seal(request)
+	}
 	if err != nil || !reply.Useless {
 		return err
 	}

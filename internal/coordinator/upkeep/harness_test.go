@@ -154,8 +154,12 @@ func (w *world) runJobs(runner int32) {
 func (w *world) runJob(sealer archive.Sealer, job *wire.Job) error {
 	if archive.BytesToSeal(job) > 0 {
 		request, err := sealer.Seal(w.ctx, job)
-		if err == nil {
-			_, err = w.ledger.Seal(w.ctx, request)
+		for tries := 0; err == nil && request != nil && tries < 10; tries++ {
+			var reply *wire.SealReply
+			if reply, err = w.ledger.Seal(w.ctx, request); !reply.Early {
+				break
+			}
+			time.Sleep(100 * time.Millisecond)
 		}
 		return err
 	}

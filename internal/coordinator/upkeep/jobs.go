@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
@@ -30,6 +32,8 @@ const (
 	// A crawl whose job has failed waits for its next, twice as long each time.
 	firstPause, longestPause = time.Second, time.Minute
 	maxShrunk                = 12
+	// maxFilesAhead jobs may run beside the one for a crawl's next file.
+	maxFilesAhead = 15
 	// failureMemory is how long the upload of a job that failed may be expected to land.
 	failureMemory = 10 * time.Minute
 )
@@ -37,6 +41,9 @@ const (
 // jobs decides which crawls need sealing or settling, and lets the least busy
 // workers do it. A crawl has one such job at a time, and beside it one that merges
 // its files. That only saves work: the ledger takes the first result and turns the others down.
+//
+// If a crawl is several files behind, idle workers make the later files meanwhile, in jobs that are ahead. The ledger takes
+// files only in order, and the crawl's next jobs begin when all these have ended.
 type jobs struct {
 	cfg Config
 
@@ -71,14 +78,15 @@ type task struct {
 // A backlog is one crawl whose log is still needed, and what the leader has noticed about its sealing.
 type backlog struct {
 	ledger.Root
-	merge         []*wire.SealedFile // what is to be merged, if that is its task
-	unsealedSince time.Time          // when this term first saw what is unsealed now
-	earlyAge      time.Duration      // scattered, so that crawls which start together are not sealed together
-	dueSince      time.Time
-	running       bool
-	notBefore     time.Time // no plan that began before this may give it a job
-	failures      int       // of its latest jobs, in a row
-	shrunk        int       // how often its files are halved. A large one is read while it is uploaded, which stalls if the reads are many and slow
+	merge             []*wire.SealedFile // what is to be merged, if that is its task
+	unsealedSince     time.Time          // when this term first saw what is unsealed now
+	earlyAge          time.Duration      // scattered, so that crawls which start together are not sealed together
+	dueSince          time.Time
+	running           int       // jobs
+	failure, failedAt string    // the first among those, and its lease
+	notBefore         time.Time // no plan that began before this may give it a job
+	failures          int       // of its latest jobs, in a row
+	shrunk            int       // how often its files are halved. A large one is read while it is uploaded, which stalls if the reads are many and slow
 
 	// Whoever looks a URL up holds all unsealed entries in memory, and long URLs make those far larger than their
 	// records. So a mark is set after each file's worth of entries, and what lies before the last but one is due.
@@ -145,7 +153,7 @@ func (j *jobs) review(now time.Time, roots []ledger.Root) (done []string) {
 		}
 		crawls[key], c.merge = c, merge
 		c.observe(now, root)
-		if c.running || !now.After(c.notBefore) || !c.needsJob(now, j.cfg.Policy) && len(c.Head.Gaps) == 0 {
+		if c.running > 0 || !now.After(c.notBefore) || !c.needsJob(now, j.cfg.Policy) && len(c.Head.Gaps) == 0 {
 			c.dueSince = time.Time{}
 			return
 		}
@@ -168,11 +176,42 @@ func (j *jobs) review(now time.Time, roots []ledger.Root) (done []string) {
 
 	slices.SortFunc(j.due, func(a, b *backlog) int { return a.dueSince.Compare(b.dueSince) })
 	slices.SortStableFunc(j.idle, func(a, b *waiter) int { return cmp.Compare(a.load, b.load) })
+	var started []*wire.Job
 	for len(j.due) > 0 && len(j.idle) > 0 {
-		j.idle[0].job <- j.startLocked(j.idle[0].runner)
-		j.idle = j.idle[1:]
+		job := j.startLocked(j.idle[0].runner)
+		j.idle[0].job <- job
+		j.idle, started = j.idle[1:], append(started, job)
 	}
+	j.startAheadLocked(started)
 	return done
+}
+
+// startAheadLocked gives the crawls of some new jobs further ones, in turns. It leaves half of the idle runners to other crawls.
+func (j *jobs) startAheadLocked(started []*wire.Job) {
+	spared := len(j.idle) / 2
+	for ahead := int32(1); ahead <= maxFilesAhead; ahead++ {
+		for _, first := range started {
+			c := j.crawls[task{crawl: first.Crawl}]
+			if len(j.idle) > spared && first.Merge == nil && int64(ahead) < c.filesAtOnce(first) {
+				w, job := j.idle[0], proto.CloneOf(first)
+				j.endLocked(w.runner, "")
+				job.FilesAhead, j.running[w.runner], j.idle = ahead, c, j.idle[1:]
+				c.running++
+				w.job <- job
+			}
+		}
+	}
+}
+
+// filesAtOnce is about how many full files a job's head has unsealed. It is zero if they must be sealed one by one:
+// after a failure, and while each file carries on the digests of the whole WARC, which spares its downloads from reading it twice.
+func (c *backlog) filesAtOnce(job *wire.Job) int64 {
+	if job.Gap != nil || job.Digests != nil || c.Head.SealedBytes == 0 || c.failures > 0 || c.unsealed() == 0 {
+		return 0
+	}
+	p := c.Head.Position
+	entryBytes := float64(p.EntryBytes) * float64(c.unsealed()) / float64(p.ArchiveBytes)
+	return max(c.unsealed()/max(job.FileBytes, 1), int64(entryBytes/archive.MaxEntryBytes))
 }
 
 func (c *backlog) observe(now time.Time, root ledger.Root) {
@@ -205,7 +244,7 @@ func (j *jobs) startLocked(r runner) *wire.Job {
 	j.endLocked(r, "") // in case two of its calls have overlapped
 	c := j.due[0]
 	j.due = j.due[1:]
-	c.running, j.running[r] = true, c
+	c.running, j.running[r] = c.running+1, c
 	job := &wire.Job{Crawl: c.Crawl, Head: c.Head, FileBytes: max(j.cfg.SealBytes>>c.shrunk, min(j.cfg.SealBytes, archive.SafeFileBytes)), Epoch: j.cfg.Term.Epoch, Merge: c.merge,
 		Created: c.Record.Created, Info: c.Record.Info}
 	if gaps := c.Head.Gaps; len(gaps) > 0 && !c.needsJob(time.Now(), j.cfg.Policy) {
@@ -227,7 +266,13 @@ func (j *jobs) endLocked(r runner, failure string) {
 		return
 	}
 	delete(j.running, r)
-	c.running, c.notBefore = false, time.Now()
+	if c.running--; failure != "" && c.failure == "" {
+		c.failure, c.failedAt = failure, r.lease
+	}
+	if c.running > 0 { // Jobs that began together count as one.
+		return
+	}
+	failure, c.failure, c.notBefore = c.failure, "", time.Now()
 	if failure == "" {
 		c.failures, c.shrunk = 0, max(0, c.shrunk-1)
 		return
@@ -237,7 +282,7 @@ func (j *jobs) endLocked(r runner, failure string) {
 		c.shrunk = min(c.shrunk+4, maxShrunk)
 	}
 	c.notBefore, j.failed[c.Crawl] = time.Now().Add(pause), time.Now()
-	j.cfg.Log.Warn("sealing failed, and will be tried again", "crawl", c.Crawl, "lease", r.lease, "after", pause, "error", failure)
+	j.cfg.Log.Warn("sealing failed, and will be tried again", "crawl", c.Crawl, "lease", c.failedAt, "after", pause, "error", failure)
 }
 
 // take ends a runner's last job, and waits a while for its next.

@@ -1,7 +1,10 @@
 package upkeep
 
 import (
+	"fmt"
 	"log/slog"
+	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -60,6 +63,47 @@ func TestABarredWorkerLosesItsJobAndGetsNoOther(t *testing.T) {
 		j.review(time.Now().Add(2*firstPause), roots)
 		if j.take(t.Context(), &wire.WorkRequest{Lease: "cut", Runner: 1}) != nil || j.take(t.Context(), &wire.WorkRequest{Lease: "well", CpuLoad: 1}) == nil {
 			t.Error("the job has not gone to the worker that is well")
+		}
+	})
+}
+
+func TestACrawlThatIsFilesBehindGetsHalfOfTheIdleRunnersAfterTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		policy := DefaultPolicy()
+		j := newJobs(Config{Policy: policy, Term: &ledger.Term{}, Log: slog.New(slog.DiscardHandler)})
+		root := func(id string, files int64, digests *wire.Digests) ledger.Root {
+			head := &wire.Head{Holder: "w", SealedBytes: 1, Position: &wire.Position{ArchiveBytes: 1 + files*policy.SealBytes}}
+			return ledger.Root{Crawl: id, State: crawl.Running, Record: &wire.CrawlRecord{}, Head: head, Files: []*wire.SealedFile{{Length: 1, Digests: digests}}}
+		}
+		roots := []ledger.Root{root("giant", 100, nil), root("two", 2, nil), root("digested", 100, &wire.Digests{})}
+		// round has the runners end their jobs, one of the giant's with a failure, and returns how far ahead their next jobs are.
+		round := func(failure string) string {
+			var mu sync.Mutex
+			var runners sync.WaitGroup
+			ahead := map[string][]int32{}
+			for n := range int32(13) {
+				request := &wire.WorkRequest{Lease: "w", Runner: n, CpuLoad: float64(n)}
+				if j.mu.Lock(); j.running[runner{"w", n}] == j.crawls[task{crawl: "giant"}] {
+					request.Failure, failure = failure, ""
+				}
+				j.mu.Unlock()
+				runners.Go(func() {
+					if job := j.take(t.Context(), request); job != nil {
+						mu.Lock()
+						defer mu.Unlock()
+						ahead[job.Crawl] = append(ahead[job.Crawl], job.FilesAhead)
+						slices.Sort(ahead[job.Crawl])
+					}
+				})
+				synctest.Wait()
+			}
+			j.review(time.Now().Add(longestPause), roots)
+			runners.Wait()
+			return fmt.Sprint(ahead)
+		}
+		const all, single = "map[digested:[0] giant:[0 1 2 3 4] two:[0 1]]", "map[digested:[0] giant:[0] two:[0 1]]"
+		if got := []string{round(""), round("stalled"), round("")}; !slices.Equal(got, []string{all, single, all}) {
+			t.Errorf("at first, after a failure and after a success, the jobs are %q", got)
 		}
 	})
 }

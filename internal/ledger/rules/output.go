@@ -12,6 +12,9 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
+// ErrSealedEarly turns a file down for now, since the files before it are yet to be sealed.
+var ErrSealedEarly = fmt.Errorf("%w: the file is not the archive's next", ErrMalformed)
+
 // Seal swaps the first unsealed spans of an archive, or those of a gap, for a file.
 // It needs no lease and no floor: committed bytes never change, so whoever copies them
 // makes a true file, and only one file can begin at each place. That holds within an
@@ -46,8 +49,10 @@ func (s *Storage) Seal(t *Tx, request *wire.SealRequest) (useless bool, err erro
 			return f.Object == file.Object || f.Parts != nil && f.Start <= file.Start && file.Start < f.Start+f.Length
 		}
 		return !slices.ContainsFunc(s.files[c.id], mayBe) || failpoint.On("delete-own-seal"), nil
-	case file.Start > head.SealedBytes || file.Start+file.Length > head.Position.GetArchiveBytes():
-		return false, fmt.Errorf("%w: the file is not the archive's next", ErrMalformed)
+	case file.Start+file.Length > head.Position.GetArchiveBytes():
+		return false, fmt.Errorf("%w: the file ends beyond the archive", ErrMalformed)
+	case file.Start > head.SealedBytes:
+		return false, ErrSealedEarly
 	default:
 		head.SealedBytes += file.Length
 		head.SealedSpans += request.Spans
