@@ -151,6 +151,8 @@ func (x *exchange) ordinary() bool {
 		return x.notFound()
 	case site.isSitemap(ref):
 		return x.respond(200, "Content-Type: application/xml\r\n", site.appendSitemap(nil))
+	case ref.Class() == Redirect && site.targetOf(ref).Host() != ref.Host():
+		return x.redirect(site.URL(site.targetOf(ref)))
 	case ref.Class() == Redirect:
 		return x.redirect(string(appendPath(nil, NewRef(Page, ref.Host(), ref.Number()))))
 	case ref.Class() == Image:

@@ -110,7 +110,7 @@ func (g *Graph) IsTarget(r Ref) bool {
 func (g *Graph) Children(to []Ref, r Ref) []Ref {
 	host, page := r.Host(), r.Number()
 	if r.Class() == Redirect {
-		return append(to, NewRef(Page, host, page))
+		return append(to, g.targetOf(r))
 	}
 	if r.Class() == Style {
 		return appendFonts(to, r)
@@ -122,7 +122,7 @@ func (g *Graph) Children(to []Ref, r Ref) []Ref {
 		to = append(to, g.entrance(host, child))
 	}
 	for h := hostFanout*host + 1; page == 0 && h <= hostFanout*(host+1) && h < g.Hosts; h++ {
-		to = append(to, NewRef(Page, h, 0))
+		to = append(to, g.FrontDoor(h))
 	}
 	if page == 0 {
 		to = g.appendSubdomains(to, host)
@@ -181,6 +181,8 @@ func (g *Graph) Status(r Ref) int {
 	switch {
 	case r.ThirdParty() && (r.Class() == Image || r.Class() == Style || r.Class() == Robots), g.isSitemap(r):
 		return 200
+	case r.Class() == Redirect && g.targetOf(r).Host() != r.Host():
+		return 301
 	case r.Class() == Other || r.Host() >= max(1, g.Hosts) && !g.isSubdomain(r.Host()) || g.pageOf(r) >= g.pagesOn(r.Host()):
 		return 404
 	case r.Class() == Redirect:

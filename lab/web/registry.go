@@ -22,11 +22,13 @@ const (
 	Erring             // 3% answer 503: half of them for good, and half in the site's first errorsPass
 	Addresses          // are shared by Zipf's law, five hosts to one on average
 	Farms              // one host in farmEvery has endless subdomains
+	Moved              // one host in movedEvery is listed by a former name, which redirects to it. It does not go with Farms
 )
 
 const (
 	errorsPass = time.Minute
 	farmEvery  = 5000
+	movedEvery = 50
 	// domainMark stands between a site's name and a host's number.
 	domainMark = "--"
 	// fileBits of the number of a third party's file tell apart those of one host of a registry.
@@ -36,13 +38,13 @@ const (
 // ParseRegistry reads the words that a workload uses.
 func ParseRegistry(words []string) (r Registry, ok bool) {
 	for _, word := range words {
-		i := slices.Index([]string{"domains", "dead", "erring", "addresses", "farms"}, word)
+		i := slices.Index([]string{"domains", "dead", "erring", "addresses", "farms", "moved"}, word)
 		if i < 0 {
 			return 0, false
 		}
 		r |= 1 << i
 	}
-	return r, true
+	return r, !r.Has(Farms) || !r.Has(Moved) // Both number further hosts from Hosts on.
 }
 
 // Has reports whether r has any of some traits.
@@ -70,6 +72,22 @@ func (g *Graph) ailment(host int) (_ Trouble, until time.Duration) {
 		return Answers503, errorsPass
 	}
 	return Answers503, forGood
+}
+
+// FrontDoor is the URL by which a list names a host: its front page, or the redirect at its former name.
+func (s Site) FrontDoor(host int) Ref {
+	if s.Registry.Has(Moved) && every(movedEvery, int64(host)) {
+		return NewRef(Redirect, s.Hosts+host, 0)
+	}
+	return NewRef(Page, host, 0)
+}
+
+// targetOf returns the page to which a redirect leads.
+func (g *Graph) targetOf(r Ref) Ref {
+	if host := r.Host() - g.Hosts; 0 < host && host < g.Hosts && g.FrontDoor(host) == r {
+		return NewRef(Page, host, 0)
+	}
+	return NewRef(Page, r.Host(), r.Number())
 }
 
 func (g *Graph) farms() int {

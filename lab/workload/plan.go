@@ -133,7 +133,7 @@ func (c Crawl) Impatient() bool { return 0 < c.HostPatienceS && c.HostPatienceS 
 // Seeds yields the URLs that the crawl starts from.
 func (c Crawl) Seeds(yield func(web.Ref) bool) {
 	for host := 0; host == 0 || c.SeedList && host < c.Site.Hosts; host++ {
-		if !yield(web.NewRef(web.Page, host, 0)) {
+		if !yield(c.Site.FrontDoor(host)) {
 			return
 		}
 	}
