@@ -56,7 +56,7 @@ An alias that is left is a stray, like an upload that lands late, and goes in th
 - That one budget suits polled objects. If the claim's disk also held its first copy, all open calls spent the budget on that copy, and none could afford the second. A simulation showed that, and it fits the two bad runs below.
   Now a call pays once for all names of a polled object while the store answers others, and only one call in 10 s looks whether the own name is back.
 - That hedging a proof is harmless. A gateway that only accepts connections got 31 in place of at most 12. Further names now get one short connection each at a silent gateway.
-- A hedge that wins ends the slow try before `gateways.go` has blamed its gateway, so a gateway that hangs would have stayed in use. The overtaken try now blames it.
+- A hedge that wins ends the slow try before `gateways.go` has blamed its gateway, so a gateway that hangs would have stayed in use. The overtaken try now blames it, unless the gateway has answered another call meanwhile ([2352](bugs/2352-slow-disk-blames-the-good-gateway.md)).
 
 ## Numbers
 The stretch at p99 in `lab run starved-disk`, on a crowded machine, with up to three runs at once on three cores. The disks of most names differ from run to run, whatever the seed.
@@ -79,3 +79,5 @@ The last row misses the aim of 1.2. Lack of CPU is the likely cause, but that wa
 - `TestAnUploadWhoseDataFailsCountsAgainstNoGateway` now has its data fail in the second reading, since the first is the hashing.
 - `TestALargeUploadByPlainHTTPHasAChecksum`, an expected failure, is now a case of `TestUploadsHaveAChecksum`.
 - The fault tests' judge of indexes reads a bucket behind gateways through the real client.
+
+An independent check found each of the four as strict as the test that it replaced. The first may meet an alias, since a wrong gateway's failure now moves an upload on to the next name.

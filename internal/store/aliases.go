@@ -115,15 +115,16 @@ type exactStore interface {
 type aliases struct {
 	exact exactStore
 	// A folder's disk does not depend on the name. So a folder makes no aliases, but it may be a copy of a bucket that has some.
-	makes          bool
-	uploads, reads *hedger
-	listed         *lru.Cache // the aliases that a listing has shown, by object
+	makes bool
+	// Markers are polled, and may be read far faster than data. So each has its own idea of what is slow.
+	uploads, reads, polls *hedger
+	listed                *lru.Cache // the aliases that a listing has shown, by object
 }
 
 func newAliases(exact exactStore, makes bool) *aliases {
 	a := &aliases{exact: exact, makes: makes, listed: lru.New(listedObjects * 256)}
 	if makes {
-		a.uploads, a.reads = newHedger(), newHedger()
+		a.uploads, a.reads, a.polls = newHedger(), newHedger(), newHedger()
 	}
 	return a
 }
@@ -195,7 +196,11 @@ func (a *aliases) Get(ctx context.Context, name string, offset, length int64) (i
 	if len(c.names) == 1 || !a.makes && kindOf(name) == vetoes {
 		return a.exact.getExact(ctx, name, offset, length)
 	}
-	body, err := race(ctx, a.reads, c, func(try context.Context, name string) (openBody, error) {
+	h := a.reads
+	if c.polled {
+		h = a.polls
+	}
+	body, err := race(ctx, h, c, func(try context.Context, name string) (openBody, error) {
 		life, end := context.WithCancelCause(ctx) // The body outlives its try.
 		detach := context.AfterFunc(try, func() { end(context.Cause(try)) })
 		body, err := a.exact.getExact(life, name, offset, length)

@@ -400,3 +400,80 @@ func TestManyUploadsGoOnWhileOneDiskHasTheClaimAndItsFirstCopies(t *testing.T) {
 		}
 	})
 }
+
+// A store on spinning disks denies a name from memory, and takes far longer to read an object. So does it read a marker.
+func TestHedgesAddLittleToAStoreThatIsSlowOnlyForObjectsThatExist(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const reads = 200
+		bucket := storetest.New()
+		s := boundTo(t, bucket)
+		put(t, s, aPack, []byte("x"))
+		var hedges atomic.Int32
+		bucket.SetHook(func(call storetest.Call) storetest.Fault {
+			if call.Name == aPack {
+				return storetest.Fault{Delay: 400 * time.Millisecond}
+			} else if store.ObjectAt(call.Name) == aPack {
+				hedges.Add(1)
+			}
+			return storetest.Fault{}
+		})
+		for range reads {
+			promptly(t, "a read", reading(t.Context(), s, aPack, "x"))
+			for range 4 {
+				_, _ = store.Read(t.Context(), s, closed)
+			}
+		}
+		if hedges.Load() > reads/4 { // It takes some reads to learn what is usual.
+			t.Errorf("%d reads made %d requests for aliases", reads, hedges.Load())
+		}
+	})
+}
+
+// Only the claim's version tells a gateway that marks no answers from a web server that says yes to everything.
+func TestAWebServerDoesNotPassForACopyOfTheClaim(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bucket := storetest.New()
+		gateway := new(switched).to(markingOnly(storetest.Gateway(bucket), func(*http.Request, int) bool { return false }))
+		s := claimed(t, through(t, gateway), "ours")
+		store.CopyClaim(t.Context(), s, always)
+		starve(bucket, false, "cluster/ours")
+		for range 3 {
+			put(t, s, "old", nil)
+		}
+		gateway.to(storetest.WebServer(http.StatusOK, ""))
+		if store.Write(t.Context(), s, aPack, []byte("x")) == nil {
+			t.Error("the web server took an upload")
+		}
+		time.Sleep(time.Minute) // for the reserve
+	})
+}
+
+// If the gateway that works were avoided as well, calls would take the two in turn.
+func TestAStarvedDiskDoesNotSendCallsBackToAGatewayThatIsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const uploads = 400
+		bucket := storetest.New()
+		second := new(switched).to(storetest.Gateway(bucket))
+		s := claimed(t, through(t, storetest.Gateway(bucket), second), "ours")
+		var lost atomic.Int32
+		second.to(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { lost.Add(1); <-r.Context().Done() }))
+		var starved []string
+		for i := 0; i < uploads; i += 12 {
+			starved = append(starved, fmt.Sprint("data/", i))
+		}
+		for range 100 {
+			put(t, s, "first", nil)
+			time.Sleep(time.Second)
+		}
+		starve(bucket, false, starved...)
+		lost.Store(0)
+		for i := range uploads {
+			put(t, s, fmt.Sprint("data/", i), nil)
+			time.Sleep(100 * time.Millisecond)
+		}
+		if lost.Load() > 8 {
+			t.Errorf("the gateway that is down got %d requests", lost.Load())
+		}
+		time.Sleep(time.Minute) // for the reserve
+	})
+}

@@ -78,12 +78,15 @@ func (s *s3) findClaimOrCopy(ctx context.Context, gw *gateway, client *minio.Cor
 		if name == claim {
 			return s.find(ctx, client, claim)
 		}
+		var versions string
 		for _, half := range halvesOf(name) {
-			if _, err := s.find(ctx, client, half); err != nil {
+			version, err := s.find(ctx, client, half)
+			if err != nil {
 				return "", err
 			}
+			versions += version
 		}
-		return name, nil
+		return versions, nil
 	})
 }
 

@@ -114,6 +114,13 @@ func (g *gateways) praise(gw *gateway) {
 	g.budget.earn(budgetPerCall)
 }
 
+// hasAnswered reports whether a gateway has answered any call since a time.
+func (g *gateways) hasAnswered(gw *gateway, since time.Time) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return gw.answered.After(since)
+}
+
 // stranded reports whether a gateway that a call has not used has answered since its
 // last try began, and long after any that it has used.
 func (g *gateways) stranded(used []*gateway, since time.Time) bool {
@@ -195,8 +202,8 @@ func call[T any](ctx context.Context, g *gateways, size int64, f func(try) (T, e
 	var running []int
 	var launched time.Time
 	defer func() { // It may have been the gateway that was slow, and not the disk.
-		if context.Cause(ctx) == errOvertaken {
-			g.blame(used[len(used)-1])
+		if last := used[len(used)-1]; context.Cause(ctx) == errOvertaken && !g.hasAnswered(last, launched) {
+			g.blame(last)
 		}
 	}()
 	launch := func() {

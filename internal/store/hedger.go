@@ -67,15 +67,18 @@ func (h *hedger) spend() bool {
 	return h.budget.spend()
 }
 
-// noteAnswer takes in how long a request took, apart from the time for its bytes.
-func (h *hedger) noteAnswer(took time.Duration, wasHedge bool) {
+// noteAnswer takes in how long a request took, apart from the time for its bytes. A store may deny a name
+// far faster than it reads one, so only an answer that settles its contest shows what is usual.
+func (h *hedger) noteAnswer(took time.Duration, wasHedge, settles bool) {
 	if h == nil {
 		return
 	}
 	patience := h.patience()
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.usual += (min(max(took, 0), patience) - h.usual) / usualOver // The few that meet a bad disk must not count for much.
+	if settles {
+		h.usual += (min(max(took, 0), patience) - h.usual) / usualOver // The few that meet a bad disk must not count for much.
+	}
 	if took < patience {
 		h.prompt = time.Now()
 	}
@@ -155,7 +158,7 @@ func race[T any](ctx context.Context, h *hedger, c contest, f func(context.Conte
 		go func() {
 			value, err := f(try, names[i])
 			if err == nil || isAbsence(err) {
-				h.noteAnswer(time.Since(began)-sending, isHedge)
+				h.noteAnswer(time.Since(began)-sending, isHedge, err == nil || c.settles(names[i], err))
 			}
 			outcomes <- outcome[T]{i, value, err}
 		}()
