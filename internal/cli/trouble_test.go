@@ -72,6 +72,19 @@ func TestAnOutageOfTheStoreCostsNothingThatACommandHasMade(t *testing.T) {
 	})
 }
 
+func TestVerifyPrintsNoEarlierFindingsForACheckThatHasNotEnded(t *testing.T) {
+	long.Only(t)
+	t.Parallel()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusServiceUnavailable)
+		fmt.Fprintf(w, `{"type": %q, "result": {"fixity": {"verifying": true, "verified": {"objects": 12}}}}`, api.ProblemUnconfirmed)
+	}))
+	defer server.Close()
+	if printed, _ := newShell(t, "FAIRSHARE_URL="+server.URL, "FAIRSHARE_TOKEN=any").run(5, "verify", "id"); printed != "" {
+		t.Errorf("it printed %q", printed)
+	}
+}
+
 func TestALaterRunContinuesAPartUnlessItIsDamagedOrOutdated(t *testing.T) {
 	t.Parallel()
 	const kept = 30_000

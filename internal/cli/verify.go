@@ -34,7 +34,7 @@ func verifyCommand() *cobra.Command {
 		}
 		return checked, err
 	}, func(w io.Writer, c api.Crawl) {
-		if v := c.Fixity.Verified; v != nil {
+		if v := c.Fixity.Verified; v != nil && !c.Fixity.Verifying { // Until then, these are the findings of an earlier check.
 			row(w, fmt.Sprintf("%s checked: %d damaged, %d restored, %d sound in a replica", plural(int(v.Objects), "object"), v.Damaged, v.Restored, v.Replicated))
 			if v.Cold+v.ColdReplicated > 0 {
 				row(w, fmt.Sprintf("%d in the store and %d in the replica are cold or withheld, so only their sizes were checked", v.Cold, v.ColdReplicated))
