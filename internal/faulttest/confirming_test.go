@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -148,5 +149,32 @@ func TestAFullStoreErasesNoPrunedRunThatARestoreCouldBringBack(t *testing.T) {
 		if time.Sleep(5 * time.Minute); n.storedBytes("warc/"+runs[0]) == 0 {
 			n.Error("it is erased")
 		}
+	})
+}
+
+// The backup makes progress every 3 s or so, and a change that just misses one object must wait for the next.
+func TestAChangeWaitsForASlowStoreOnlyAsLongAsForASilentOne(t *testing.T) {
+	t.Parallel()
+	forSeeds(t, 1, func(r *run) { r.users = nil }, func(r *run, _ *dice) {
+		r.sleep(10 * second)
+		h := r.process(r.coordinators[0]).api.Handler(prometheus.NewRegistry())
+		r.troubled = append(r.troubled, interval{r.now(), never})
+		defer r.impose(condition{store: func(_ string, _ storetest.Op, f *storetest.Fault) { f.Delay = 1500 * ms }})()
+		var calls sync.WaitGroup
+		for i := 0; i < 20 && r.sleep(400*ms); i++ {
+			calls.Go(func() {
+				for got, tries := 503, 0; got != 200; tries++ {
+					request := httptest.NewRequest("PUT", fmt.Sprintf("/v1/hosts/h%d.test", i), strings.NewReader(`{"delay_ms": 7, "connections": 1}`))
+					request.Header = http.Header{"Authorization": {"Bearer operator"}, "Content-Type": {"application/json"}, "Idempotency-Key": {fmt.Sprint(i)}}
+					began, answer := r.now(), httptest.NewRecorder()
+					h.ServeHTTP(answer, request)
+					if got = answer.Code; r.now()-began > 4500*ms || tries == 10 {
+						r.breach("try %d of a change got %d after %v", tries, got, r.now()-began)
+						return
+					}
+				}
+			})
+		}
+		calls.Wait()
 	})
 }

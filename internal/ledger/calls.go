@@ -17,8 +17,8 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// confirmTimeout is how long the backup may make no progress before a change is answered as unconfirmed.
-// Later in an outage, an answer waits only lastChance, in which a store that has just come back is tried.
+// confirmTimeout is the longest that an answer waits for the store. It waits less if the backup has already been without
+// progress for some of that time. Later in an outage it waits only lastChance, in which a store that has just come back is tried.
 const confirmTimeout, lastChance = 4 * time.Second, 400 * time.Millisecond
 
 // Errors of calls.
@@ -223,14 +223,17 @@ func (l *Ledger) Confirm(ctx context.Context, call *Call) error {
 	if decided, _ := call.outcome(); decided.Revision != 0 {
 		change.Revision = min(change.Revision, decided.Revision)
 	}
-	return l.awaitConfirmed(ctx, change)
+	return l.awaitConfirmed(ctx, change, time.Now())
 }
 
-func (l *Ledger) awaitConfirmed(ctx context.Context, change rules.Mark) error {
+// awaitConfirmed waits until confirmTimeout after began at most, even for a store that is merely slow.
+func (l *Ledger) awaitConfirmed(ctx context.Context, change rules.Mark, began time.Time) error {
 	w := l.backup.Load()
 	if w == nil {
 		return nil
 	}
+	ctx, cancel := context.WithTimeout(ctx, max(confirmTimeout-time.Since(began), lastChance))
+	defer cancel()
 	_, since := View2(l, (*rules.Backup).LastChange)
 	for !l.backedUpBy(ctx, change, time.Now().Add(max(lastChance, confirmTimeout-time.Since(since)))) {
 		latest, progressed := View2(l, (*rules.Backup).LastChange)

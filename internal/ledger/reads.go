@@ -27,8 +27,8 @@ func (r PendingRead) lastUnconfirmed() rules.Mark {
 	return Ask(r.ledger, (*rules.Backup).LastUnconfirmed, r.shown)
 }
 
-// Confirm returns nil once the store has every change that the answer shows. It waits as Ledger.Confirm does, but even
-// for a store that is merely slow only until confirmTimeout after the read began. It calls beforeWaiting first.
+// Confirm returns nil once the store has every change that the answer shows. It waits as Ledger.Confirm does,
+// counting from when the read began. It calls beforeWaiting first.
 // It fails with ErrBootstrapped if the answer may come from a ledger that has since been restored.
 func (r PendingRead) Confirm(ctx context.Context, beforeWaiting func()) error {
 	change := r.lastUnconfirmed()
@@ -38,7 +38,5 @@ func (r PendingRead) Confirm(ctx context.Context, beforeWaiting func()) error {
 		return nil
 	}
 	beforeWaiting()
-	ctx, cancel := context.WithTimeout(ctx, max(confirmTimeout-time.Since(r.began), lastChance))
-	defer cancel()
-	return r.ledger.awaitConfirmed(ctx, change)
+	return r.ledger.awaitConfirmed(ctx, change, r.began)
 }
