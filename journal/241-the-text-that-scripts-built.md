@@ -19,7 +19,11 @@ The text is that of the page's own document once it has loaded, and of later sta
 ## How readers pass over it
 About thirty places read a crawl's entries. Teaching each a new kind would have failed with the next reader. Instead `archive.View` leaves those rows out for everybody, and only `View.Built` and thinning ask for them. The row by URL has a key behind all URLs, made of the page's offset. So a job finds all texts of its portion with one scan, and no lookup meets one.
 
+All 13 pages of the lab's application, as it is built today, now have their own text, and the same text in three runs.
+
 ## What it does not do
 - A block on only the data that a script fetched does not hide the words. The page must be blocked.
 - An import of such a WARC passes over the records, since their offsets name another archive.
+- `keep_days` compares sources, so it can take a page whose built text no later run has. Keeping such a page would keep all embeds of its run.
+- Under `render: auto`, a page that is passed over has no such text. So two runs can differ in a page's text only because one of them ran it.
 - Crawls from before format 13 have none.

@@ -16,6 +16,8 @@ No real page is known that kills the scanner, so no test shows the whole of this
 ## Paying for PDFs
 The process reports each PDF's CPU time, and the job pays that at the worker's scheduler and brake. The job holds no seat meanwhile, since a seat would keep other tenants from a core for 30 s. Memory is charged by an estimate from the PDF's size. Charging the whole 256 MiB would take half of a default worker from its crawls for every leaflet.
 
+With one worker and four PDFs of one tenant that each take over 30 s, another tenant's PDF was searchable 0.3 s after its crawl. Forty threads of the first tenant's queries changed nothing in that. That is one run on a crowded machine.
+
 ## A crash of the race detector
 The search tests in one process crash with `-race`, in `runtime.(*timer).maybeRunChan`. Go 1.26 keeps one context of the detector for all timers of a simulated clock, and two threads then use it at once. That is no fault of these tests. `lab/cmd/suite` runs all such tests with `-cpu 1` for this reason.
 
