@@ -231,6 +231,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 220 | [A search index whose segments know no members](220-segments-that-know-no-members.md) |
 | 221 | [A page that kills the job that indexes it](221-a-page-that-kills-the-indexer.md) |
 | 222 | [What indexing and searching cost](222-what-searching-costs.md) |
+| 224 | [Lanes: standing grants at a shared address](224-lanes.md) |
 | 234 | [A crawl of a list keeps the links that are out of scope](234-links-out-of-scope-are-kept.md) |
 | 241 | [The text that scripts built is a record that is no capture](241-the-text-that-scripts-built.md) |
 | 242 | [What a search has not read, and who pays for reading](242-what-a-search-has-not-read.md) |

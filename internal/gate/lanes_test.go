@@ -68,6 +68,22 @@ func TestPolitenessHoldsOnLanesThroughFaults(t *testing.T) {
 	})
 }
 
+// Each of these storms exceeds an address's rules unless the gate allows for what its name says.
+func TestAnAddressCountsAllThatHoldsItsConnections(t *testing.T) {
+	for name, seeds := range map[string][]uint64{
+		"the other hosts that a new gate has heard of": {278, 729},
+		"a grant that has had no report since":         {122, 1039},
+		"the rests at a host that nobody wants":        {8, 74},
+		"the turns of a parked claim":                  {490, 3141},
+	} {
+		for _, seed := range seeds {
+			if err := laneStorm(seed, bug{}).auditLanes(); err != nil {
+				t.Errorf("%s, seed %d: %v", name, seed, err)
+			}
+		}
+	}
+}
+
 func spoilLanes(spoil func(*wire.GateLane)) bug {
 	return bug{reply: func(reply *wire.GateReply) {
 		for _, o := range reply.Orders {
