@@ -233,9 +233,11 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 222 | [What indexing and searching cost](222-what-searching-costs.md) |
 | 224 | [Lanes: standing grants at a shared address](224-lanes.md) |
 | 234 | [A crawl of a list keeps the links that are out of scope](234-links-out-of-scope-are-kept.md) |
+| 235 | [Why a crawl on twelve workers seemed slower than on four](235-twelve-workers-and-four.md) |
 | 241 | [The text that scripts built is a record that is no capture](241-the-text-that-scripts-built.md) |
 | 242 | [What a search has not read, and who pays for reading](242-what-a-search-has-not-read.md) |
 | 236 | [A frontier's keys begin with their domain's bucket](236-buckets-in-keys.md) |
+| 237 | [Several files of one crawl are sealed at once](237-sealing-several-files.md) |
 | [205](205-a-backlog-takes-pages-back.md) | A backlog takes back the pages of a crawl that leaves |
 | 238 | [A backlog's copies, depths and secrets](238-backlogs-copies-depths-and-secrets.md) |
 | 247 | [A change waits four seconds](247-a-change-waits-four-seconds.md) |
