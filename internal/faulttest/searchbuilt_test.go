@@ -10,6 +10,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/coordinator/indexing"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func TestWhatScriptsBuiltIsSearchedButIsNoCapture(t *testing.T) {
@@ -76,5 +77,20 @@ func TestWhatScriptsBuiltStaysWithAPageThatKeepDaysHasLeft(t *testing.T) {
 		if found := n.findIndexed(searchNews + "levee*"); found.Total != 4 {
 			t.Errorf("%+v", found)
 		}
+	})
+}
+
+func TestABlockOnAScriptsDataHidesItsWords(t *testing.T) {
+	t.Parallel()
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		n.restart("r0")
+		o := n.open(outlet{scripted: true, special: map[string][2]string{"/data/": {"application/json", "levee"}}})
+		n.crawl(o, `"render": "all"`)
+		n.call("POST /v1/blocks", fmt.Sprintf(`{"url": %q}`, o.url("/data/")), nil)
+		var breach error
+		if found := n.findIndexed("/library/news/search?q=levee"); found.Total > 0 {
+			breach = fmt.Errorf("the public finds %q", found.Hits[0].Snippet)
+		}
+		knownbug.Shows(n.T, "2314", breach)
 	})
 }
