@@ -2,10 +2,16 @@ package faulttest
 
 import (
 	"context"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/server"
@@ -89,5 +95,47 @@ func TestAFirstRequestIsCutIfTheGateDoesNotConfirmItsGrant(t *testing.T) {
 		if q := log[slices.IndexFunc(log, asked)]; q.answered || q.end > q.start+500*ms {
 			r.breach("the request was open from %v to %v", q.start, q.end)
 		}
+	})
+}
+
+// A submission's token is checked by its transaction, so each answer that needs no transaction has to check it too.
+func TestARevokedTokenGetsNothingFromACoordinatorThatLags(t *testing.T) {
+	t.Parallel()
+	forSeeds(t, 3, func(r *run) { r.users = nil }, func(r *run, _ *dice) {
+		r.sleep(10 * second)
+		leader := r.leading()[0]
+		lagging := r.coordinators[slices.IndexFunc(r.coordinators, func(node string) bool { return node != leader })]
+		prompt, late := r.process(leader).api.Handler(prometheus.NewRegistry()), r.process(lagging).api.Handler(prometheus.NewRegistry())
+		var tenant struct{ Token string }
+		submit := func(key, settings string) int {
+			request, answer := httptest.NewRequest("POST", "/v1/crawls", strings.NewReader(`{"seeds": ["http://a.test/"]`+settings+`}`)), httptest.NewRecorder()
+			request.Header = http.Header{"Authorization": {"Bearer " + tenant.Token}, "Content-Type": {"application/json"}, "Idempotency-Key": {key}}
+			late.ServeHTTP(answer, request)
+			return answer.Code
+		}
+		check(json.Unmarshal(answerOf(prompt, "POST /v1/tenants", `{"name": "library", "max_running": 0}`).Body.Bytes(), &tenant))
+		if got := submit("used", ""); got != http.StatusCreated {
+			r.breach("the valid token gets %d", got)
+		}
+		r.troubled = append(r.troubled, interval{r.now(), never})
+		defer r.impose(condition{ledger: func(node string, f *ledgertest.Faults) {
+			if node == lagging {
+				f.WatchDelay = second
+			}
+		}})()
+		if got := statusOf(prompt, "POST /v1/tenants/library/token", ""); got != http.StatusOK {
+			r.breach("replacing the token gets %d", got)
+		}
+		var calls sync.WaitGroup
+		for _, key := range []string{"used", "new"} {
+			for _, settings := range []string{"", `, "dedup_against": "0rhlcvpkofdn3dpmyygdf"`, `, "scope": {"exclude": ["("]}`} {
+				calls.Go(func() {
+					if got := submit(key, settings); got != http.StatusUnauthorized && got != http.StatusServiceUnavailable {
+						r.breach("with the %s key and the settings %q, the old token gets %d", key, settings, got)
+					}
+				})
+			}
+		}
+		calls.Wait()
 	})
 }
