@@ -8,10 +8,17 @@ The floor is the admission's write and one call to the leader, which is 24 ms wi
 ## Figures
 `lab/slow-starts.sh` has 20 ms for raft, 15 ms for the store and 4 ms for the leader. The runs were on three cores of a crowded machine.
 
-| | p50 | p99 |
+| in ms | p50 | p99 |
 |---|---|---|
-| before | 285 ms | 414 ms |
-| now | 32 ms | 55 ms |
+| with those delays, before: seeds 1 to 3 | 285, 286, 285 | 414, 433, 410 |
+| now | 32, 34, 34 | 55, 61, 68 |
+| without delays (`lab run idle-starts`), before: one run | 34 | 67 |
+| now | 8 | 24 |
+
+The steps were not timed one by one. The prototypes had gone from 299 ms to 145 without the two barriers and the backup, and to 70 without the inventory.
+The kernel had no `netem`, and `fairshare up` leaves no place for a proxy between coordinators. So the script compiles two sleeps into a build of its own.
+
+In one storm of `lab/promises` (seed 22701, with `--calm 30 --storm 210`), the p99 of starts among faults was 1.18 s, and every row on politeness held. Row 173 broke once: its script does not expect a watch to fetch the pages of a deleted run again.
 
 ## What went, and why that is safe
 - **The wait for the backup.** It gave up after 0.4 s, so it never was a guarantee.
