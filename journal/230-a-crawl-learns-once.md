@@ -27,3 +27,16 @@ Pages that run at once may each think that they are the first to prefetch a rout
 
 ## Figures
 `lab/cost/render` repeats them.
+The machine had a load of 80 to 100, and the old version ran the two long crawls only once. One load for each page and the sample of advertising have their parts in these gains. The lessons were not timed by themselves, apart from the prototype's: 108 to 17 CPU-seconds for the links alone.
+
+| with advertising | 76ead242 | 61516616 | aim |
+|---|---|---|---|
+| CPU-seconds for 35 pages of Next.js | 412 | **44 and 46** | a twelfth |
+| their wait, against 38 s without rendering | 152 s | **39 and 40 s** | 1.25 times |
+| CPU-seconds for a page of WordPress, of 136 | 1.39 | **0.12 and 0.13** | 0.15 |
+| the wait for one article | 4.4 to 6.9 s | **3.3 to 3.9 s** | 3 s |
+
+An earlier run, without the rule of [232](232-what-a-page-gives-its-scripts.md), took 37 CPU-seconds, and one under a profiler 50. The coordinator's unchanged work varied as much, from 1.8 to 3.2. So the gain is nine to eleven times, and the aim is missed.
+Apart from advertising and hashes, the new archive of Next.js lacks only the 35 copies of `index.txt` that were taken for pages.
+
+What is left: every page of Next.js is still rendered, for its comments. The renderer's own process takes a fifth, much of that in looking whether the browser is idle. Of an article's 3.4 s, 2.4 pass in polite requests, each of which leads to the next.
