@@ -58,9 +58,10 @@ func TestALinkThatARouterHasTakenIsNotPressedOnEveryPage(t *testing.T) {
 		})
 	})
 	web.Finished(t, localtest.Hasty("http://a.test/"))
-	const links, sections = learntPages - 1, 2 // The first pages of all sections run at once.
-	if got := web.take("GET"); countWith(got, "_rsc=") < links || countWith(got, "_rsc=") > sections*links || countWith(got, "/comments/") != learntPages {
-		t.Errorf("it asked for %q", got)
+	// The first pages of both sections run at once. The first article does not press the link to itself, so any later page may.
+	const links = learntPages - 1
+	if got := web.take("GET"); countWith(got, "_rsc=") < links || countWith(got, "_rsc=") > 3*links || countWith(got, "/comments/") != learntPages {
+		t.Errorf("it asked %d times for the data of %d links: %q", countWith(got, "_rsc="), links, got)
 	}
 }
 
