@@ -477,3 +477,23 @@ func TestAStarvedDiskDoesNotSendCallsBackToAGatewayThatIsDown(t *testing.T) {
 		time.Sleep(time.Minute) // for the reserve
 	})
 }
+
+func TestUploadsThatBecomeALittleSlowerLeaveHedgesForABadDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bucket := storetest.New()
+		s := boundTo(t, bucket)
+		put(t, s, "first", nil)
+		bucket.SetHook(func(call storetest.Call) storetest.Fault {
+			if call.Name == aPack {
+				return storetest.Fault{Delay: starvedFor}
+			} else if strings.HasPrefix(call.Name, "data/") {
+				return storetest.Fault{Delay: 280 * time.Millisecond}
+			}
+			return storetest.Fault{}
+		})
+		for i := range 5 {
+			put(t, s, fmt.Sprint("data/", i), nil)
+		}
+		promptly(t, "an upload to the bad disk", func() error { return store.Write(t.Context(), s, aPack, nil) })
+	})
+}

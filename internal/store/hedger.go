@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -89,6 +90,14 @@ func (h *hedger) noteAnswer(took time.Duration, wasHedge, settles bool) {
 	}
 }
 
+// noteNeedless takes in that a name has won although it had been slow enough for a hedge. The patience grows by half
+// at once. If it grew only with what is usual, such hedges would first use up the budget that a bad disk needs.
+func (h *hedger) noteNeedless(patience time.Duration) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.usual = max(h.usual, patience*3/2/patienceFactor)
+}
+
 // order returns the names in the order in which they are to be tried.
 func (h *hedger) order(c contest) []string {
 	if h == nil || !c.polled {
@@ -167,18 +176,22 @@ func race[T any](ctx context.Context, h *hedger, c contest, f func(context.Conte
 	var none T
 	var failure error
 	var paid bool
+	var waited time.Duration // before the first hedge
 	for launch(false); running > 0; {
 		select {
 		case <-slow:
 			// All calls meet a polled object's bad disks at once. If each paid for each name, none might afford a good one.
 			if bePatient(); paid && c.polled && h.hasAnswered() || h.hasDetour(c) || h.spend() {
-				paid = true
+				paid, waited = true, cmp.Or(waited, h.patience())
 				launch(true)
 			}
 		case o := <-outcomes:
 			if running--; o.err == nil || c.settles(names[o.try], o.err) {
 				if winner = o.try; c.polled && h != nil && (winner > 0 || names[0] == c.names[0]) {
 					h.noteWinner(c, names[winner])
+				}
+				if paid && winner == 0 && o.err == nil {
+					h.noteNeedless(waited)
 				}
 				return o.value, o.err
 			}
