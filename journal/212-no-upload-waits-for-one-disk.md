@@ -81,3 +81,4 @@ The last row misses the aim of 1.2. Lack of CPU is the likely cause, but that wa
 - The fault tests' judge of indexes reads a bucket behind gateways through the real client.
 
 An independent check found each of the four as strict as the test that it replaced. The first may meet an alias, since a wrong gateway's failure now moves an upload on to the next name.
+That check also changed a premise of `starveddisk_test.go`, which someone else should review: no object has all its names on one disk ([2354](bugs/2354-needless-hedges-and-a-slow-reserve.md)).

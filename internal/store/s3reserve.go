@@ -64,10 +64,16 @@ type bucketReserve struct {
 }
 
 func (s *s3) putExact(ctx context.Context, name string, data io.ReaderAt, size int64) error {
-	if s.owner.Load() == nil {
-		return s.put(ctx, name, data, size)
-	} else if mayUseReserve(name) {
+	if s.owner.Load() != nil && mayUseReserve(name) {
 		return s.putWithReserve(ctx, name, data, size)
+	}
+	return s.put(ctx, name, data, size)
+}
+
+// Put looks at the reserve once for all of an object's names, so that a slow look does not pass for a slow upload.
+func (s *s3) Put(ctx context.Context, name string, data io.ReaderAt, size int64) error {
+	if s.owner.Load() == nil || mayUseReserve(name) {
+		return s.aliases.Put(ctx, name, data, size)
 	}
 	if !s.reserve.intact.Load() {
 		if err := s.awaitReserve(ctx); err != nil {
@@ -79,7 +85,7 @@ func (s *s3) putExact(ctx context.Context, name string, data io.ReaderAt, size i
 	if at := s.reserve.seenAt.Load(); time.Since(*at) >= refillEvery && s.reserve.seenAt.CompareAndSwap(at, new(time.Now())) {
 		defer s.noticeSpending(ctx)()
 	}
-	err := s.put(ctx, name, data, size)
+	err := s.aliases.Put(ctx, name, data, size)
 	if errors.Is(err, ErrFull) {
 		s.reserve.intact.Store(false)
 	}
@@ -87,10 +93,9 @@ func (s *s3) putExact(ctx context.Context, name string, data io.ReaderAt, size i
 }
 
 // noticeSpending is for a node that stores too little to have been refused. It runs beside an upload, so as not to delay it.
-// After that upload, await gives it twice the upload's time, since it makes more requests, or a little more than a hedge needs.
+// After that upload, await gives it a little more than a hedge needs, which is several times what an upload usually takes.
 func (s *s3) noticeSpending(ctx context.Context) (await func()) {
 	ctx, cancel := context.WithTimeout(ctx, refillEvery)
-	began := time.Now()
 	var looking sync.WaitGroup
 	looking.Go(func() {
 		defer cancel()
@@ -99,7 +104,7 @@ func (s *s3) noticeSpending(ctx context.Context) (await func()) {
 		}
 	})
 	return func() {
-		rest := time.AfterFunc(max(2*time.Since(began), leastPatience*3/2), cancel)
+		rest := time.AfterFunc(s.uploads.patience()*3/2, cancel)
 		defer rest.Stop()
 		looking.Wait()
 	}
