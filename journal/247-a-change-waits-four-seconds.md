@@ -14,3 +14,6 @@ At 1.5 s for each call to the store, a simulation answered changes after up to 5
 ## What it costs
 If one object of the backup takes 2 to 4 s, some changes get a 503 after 4 s that used to get a 2xx after up to 8 s. A repeat with the key waits only for the first try's change, so it is confirmed just as soon as before.
 Row 78 can still fail under `store-slow`, since it allows a confirmed submit only 1.5 s.
+
+## Tests that were replaced
+`TestAReadWaitsNoMoreThanFourSecondsForAStoreThatMakesSlowProgress` expected a 201 for a change that waited for about 6 s. It now expects the unconfirmed 503, and that a later read confirms the change. Its limit for the read is unchanged.

@@ -333,15 +333,16 @@ func TestAReadWaitsNoMoreThanFourSecondsForAStoreThatMakesSlowProgress(t *testin
 	simulateOutage(t, func(o *outage) {
 		o.objects.SetHook(func(storetest.Call) storetest.Fault { return storetest.Fault{Delay: 1500 * time.Millisecond} })
 		var changes sync.WaitGroup
-		for _, name := range []string{"earlier", "later"} { // The second must wait for the store's next object.
-			changes.Go(func() { o.want(201, "library", "POST /v1/collections", `{"name": "`+name+`"}`) })
-			time.Sleep(200 * time.Millisecond)
-		}
+		changes.Go(func() { o.want(201, "library", "POST /v1/collections", `{"name": "earlier"}`) })
+		time.Sleep(200 * time.Millisecond)
+		changes.Go(func() { o.unconfirmed("library", "POST /v1/collections", `{"name": "later"}`) }) // It needs the store's next object.
+		time.Sleep(200 * time.Millisecond)
 		began := time.Now()
 		if o.unconfirmed("library", "GET /v1/collections/later", ""); time.Since(began) > 4100*time.Millisecond {
 			t.Errorf("the read has waited for %v", time.Since(began))
 		}
 		changes.Wait()
+		o.want(200, "library", "GET /v1/collections/later", "")
 	})
 }
 
