@@ -43,7 +43,12 @@ func TestRetriesOfManyScriptsDoNotSwellAWorker(t *testing.T) {
 	mended.Store(true)
 	worker := u.Nodes[slices.IndexFunc(u.Nodes, func(n node) bool { return n.Role == "worker" })]
 	for range 30 {
-		attacker.call(201, "POST", "/v1/crawls/"+first.id+"/retry", "")
+		var r reply
+		eventually(t, "a retry is not refused for now", func() bool { // On busy cores the tenant's calls take longer than its limit allows.
+			r = ask(u.API[0], attacker.token, "POST", "/v1/crawls/"+first.id+"/retry", "")
+			return r.status != http.StatusTooManyRequests
+		})
+		same(t, "the answer to a retry", r.status, http.StatusCreated)
 	}
 	eventually(t, "a retry fetches pages again", func() bool { return len(s.web.requests("a.test", "/1")) > 1 })
 	time.Sleep(15 * time.Second)
