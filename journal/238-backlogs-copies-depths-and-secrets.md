@@ -2,6 +2,8 @@
 
 [205](205-a-backlog-takes-pages-back.md) left three ways in which a watch lost pages. Only the chosen options were built.
 
+The rule about depths went when [taking pages back](205-a-backlog-takes-pages-back.md#why-it-was-taken-out) did.
+
 ## A page that comes back too deep
 | option | verdict |
 |---|---|

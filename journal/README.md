@@ -238,7 +238,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 242 | [What a search has not read, and who pays for reading](242-what-a-search-has-not-read.md) |
 | 236 | [A frontier's keys begin with their domain's bucket](236-buckets-in-keys.md) |
 | 237 | [Several files of one crawl are sealed at once](237-sealing-several-files.md) |
-| [205](205-a-backlog-takes-pages-back.md) | A backlog takes back the pages of a crawl that leaves |
+| [205](205-a-backlog-takes-pages-back.md) | A backlog took back the pages of a crawl that left, and why that was taken out |
 | 238 | [A backlog's copies, depths and secrets](238-backlogs-copies-depths-and-secrets.md) |
 | 247 | [A change waits four seconds](247-a-change-waits-four-seconds.md) |
 | 248 | [Aliases on MinIO](248-aliases-on-minio.md) |

@@ -213,7 +213,7 @@ func (c WarningCode) Advice() string {
 		return "Pages link to files by ftp or another scheme that the crawler does not speak, so the files are missing. The example is a page with such links, and the report lists the files' hosts. " +
 			"No setting fetches these links. If a host offers the same files by https, give the https addresses as seeds."
 	case WarnBacklogGaps:
-		return "The collection's backlog may lack URLs under these seeds, because a crawl was moved in, the pages of a crawl that left could not be listed again, or the backlog's file was lost or could not be written. " +
+		return "The collection's backlog may lack URLs under these seeds, because a crawl was deleted or moved, or the backlog's file was lost or could not be written. " +
 			"This run has searched the earlier runs for such URLs, but the search can miss some. To fill any gap, crawl the seeds once without only_new and without limits. " +
 			"Give a page as a seed if the site no longer links to the page."
 	case WarnBacklogFull:

@@ -52,7 +52,7 @@ func TestARunWarnsOnceIfItsBacklogMayBeIncomplete(t *testing.T) {
 					n.move(older, "news")
 				}
 				time.Sleep(time.Minute)
-				if c := n.crawl(o, cutShort); warnsOfBacklogGaps(c) != (event == "lost" || event == "moved in") {
+				if c := n.crawl(o, cutShort); warnsOfBacklogGaps(c) != (event != "nothing") {
 					n.Errorf("the next run warns %+v", c.Warnings)
 				}
 				n.crawl(o, `"politeness": {"delay_ms": 0}`) // This is the advice.
@@ -86,13 +86,15 @@ func TestLinksThatASeedsScriptWroteComeBackWhenTheRunThatSavedThemLeaves(t *test
 					} else {
 						n.move(second, "other")
 					}
-					if c := n.crawl(o, watch); warnsOfBacklogGaps(c) {
+					time.Sleep(time.Minute)
+					if c := n.crawl(o, watch); !warnsOfBacklogGaps(c) {
 						n.Errorf("the run warns %+v", c.Warnings)
 					}
-					n.wantAskedFor(o, "/story/20", true)
-					n.crawl(o, watch)
-					n.wantAskedFor(o, "/story/20", false)
-					n.await("the backlog is empty", func() bool { objects, _ := n.storedBacklogs(); return objects == 0 })
+					var breach error
+					if n.timesAsked(o, "/story/20") == 0 {
+						breach = fmt.Errorf("the run has not asked for %s", o.url("/story/20"))
+					}
+					knownbug.Shows(t, "2042", breach)
 				})
 			})
 		}
@@ -101,28 +103,31 @@ func TestLinksThatASeedsScriptWroteComeBackWhenTheRunThatSavedThemLeaves(t *test
 
 func TestAShallowWatchKeepsItsPagesWhenADeeperCrawlIsDeleted(t *testing.T) {
 	t.Parallel()
-	for _, scripted := range []bool{false, true} {
-		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
-			n.startRenderer()
-			const watch = onlyNew + `, "render": "all", "scope": {"max_depth": 1}`
-			o := n.open(outlet{listed: 2, scripted: scripted, special: map[string][2]string{}})
-			n.crawl(o, watch)
-			n.links(o, "/archive", "/year")
-			n.links(o, "/year", "/story/1", "/story/2", "/story/90")
-			var deep api.Crawl
-			n.call("POST /v1/crawls", fmt.Sprintf(`{"seeds": [%q], "collection": "news"}`, o.url("/archive")), &deep)
-			n.ended(deep)
-			n.edit(func() { o.articles = 2 })
-			n.crawl(o, watch)
-			n.crawl(o, watch)
-			n.wantAskedFor(o, "/story/1", false)
-			n.edit(func() { o.articles = 6 })
-			n.delete(deep)
-			n.crawl(o, watch)
-			n.wantAskedFor(o, "/story/90", false)
-			n.awaitCaptures(o.url("/story/1"), 1)
-		})
-	}
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		const watch = onlyNew + `, "scope": {"max_depth": 1}`
+		o := n.open(outlet{listed: 2, special: map[string][2]string{}})
+		n.crawl(o, watch)
+		n.links(o, "/archive", "/year")
+		n.links(o, "/year", "/story/1", "/story/2", "/story/90")
+		var deep api.Crawl
+		n.call("POST /v1/crawls", fmt.Sprintf(`{"seeds": [%q], "collection": "news"}`, o.url("/archive")), &deep)
+		n.ended(deep)
+		n.edit(func() { o.articles = 2 })
+		n.crawl(o, watch)
+		n.crawl(o, watch)
+		n.wantAskedFor(o, "/story/1", false)
+		n.edit(func() { o.articles = 6 })
+		n.delete(deep)
+		if c := n.crawl(o, watch); !warnsOfBacklogGaps(c) {
+			n.Errorf("the run warns %+v", c.Warnings)
+		}
+		n.wantAskedFor(o, "/story/90", false)
+		var breach error
+		if n.timesAsked(o, "/story/1") == 0 {
+			breach = fmt.Errorf("the run has not asked for %s", o.url("/story/1"))
+		}
+		knownbug.Shows(t, "2042", breach)
+	})
 }
 
 func TestLinksThatASeedsScriptWroteOutlastTheLossOfTheBacklog(t *testing.T) {
@@ -192,10 +197,6 @@ func TestAWatchDoesNotFetchWithdrawnPagesThatItNeverFound(t *testing.T) {
 		n.ended(drafts)
 		n.delete(drafts)
 		n.crawl(o, onlyNew)
-		var breach error
-		if n.timesAsked(o, "/story/90") > 0 {
-			breach = fmt.Errorf("the run has asked for %s", o.url("/story/90"))
-		}
-		knownbug.Shows(t, "2294", breach)
+		n.wantAskedFor(o, "/story/90", false)
 	})
 }

@@ -158,9 +158,6 @@ type Backlog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	List          *Ref                   `protobuf:"bytes,1,opt,name=list,proto3" json:"list,omitempty"`                             // absent while it is empty
 	DoubtedAt     int64                  `protobuf:"varint,2,opt,name=doubted_at,json=doubtedAt,proto3" json:"doubted_at,omitempty"` // it may lack URLs of the crawls that were made before then: see rules/watchbacklog.go
-	Watched       bool                   `protobuf:"varint,3,opt,name=watched,proto3" json:"watched,omitempty"`                      // a crawl with only_new has ended in the collection
-	Leavers       []*Leaver              `protobuf:"bytes,4,rep,name=leavers,proto3" json:"leavers,omitempty"`                       // whose pages it is yet to take back
-	LeftAt        int64                  `protobuf:"varint,5,opt,name=left_at,json=leftAt,proto3" json:"left_at,omitempty"`          // when the last of its leavers left
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -209,80 +206,6 @@ func (x *Backlog) GetDoubtedAt() int64 {
 	return 0
 }
 
-func (x *Backlog) GetWatched() bool {
-	if x != nil {
-		return x.Watched
-	}
-	return false
-}
-
-func (x *Backlog) GetLeavers() []*Leaver {
-	if x != nil {
-		return x.Leavers
-	}
-	return nil
-}
-
-func (x *Backlog) GetLeftAt() int64 {
-	if x != nil {
-		return x.LeftAt
-	}
-	return 0
-}
-
-// Leaver is a crawl that a user has deleted, or has moved out of a collection.
-type Leaver struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Crawl         string                 `protobuf:"bytes,1,opt,name=crawl,proto3" json:"crawl,omitempty"`
-	Urls          int64                  `protobuf:"varint,2,opt,name=urls,proto3" json:"urls,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Leaver) Reset() {
-	*x = Leaver{}
-	mi := &file_collection_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Leaver) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Leaver) ProtoMessage() {}
-
-func (x *Leaver) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Leaver.ProtoReflect.Descriptor instead.
-func (*Leaver) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Leaver) GetCrawl() string {
-	if x != nil {
-		return x.Crawl
-	}
-	return ""
-}
-
-func (x *Leaver) GetUrls() int64 {
-	if x != nil {
-		return x.Urls
-	}
-	return 0
-}
-
 // BacklogEntry is a URL that a crawl has not saved, with the way to it as in a Task.
 type BacklogEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -292,25 +215,24 @@ type BacklogEntry struct {
 	Depth         uint32                 `protobuf:"varint,4,opt,name=depth,proto3" json:"depth,omitempty"`
 	Seed          uint32                 `protobuf:"varint,5,opt,name=seed,proto3" json:"seed,omitempty"`
 	Charset       string                 `protobuf:"bytes,6,opt,name=charset,proto3" json:"charset,omitempty"`
-	Page          string                 `protobuf:"bytes,7,opt,name=page,proto3" json:"page,omitempty"`                              // the page that led to it, if via is only an embed or a redirect of that page
-	Seeds         uint64                 `protobuf:"fixed64,8,opt,name=seeds,proto3" json:"seeds,omitempty"`                          // of the crawl that listed it, as in Reach
-	Since         int64                  `protobuf:"varint,9,opt,name=since,proto3" json:"since,omitempty"`                           // when that crawl was made. The ages in only_new count from then
-	Crawls        []string               `protobuf:"bytes,10,rep,name=crawls,proto3" json:"crawls,omitempty"`                         // whose pages lack it, if it is an embed
-	Failures      int32                  `protobuf:"varint,11,opt,name=failures,proto3" json:"failures,omitempty"`                    // the crawls in which it has gone wrong
-	Rest          int32                  `protobuf:"varint,12,opt,name=rest,proto3" json:"rest,omitempty"`                            // how many runs pass before its next try
-	SeedKey       uint64                 `protobuf:"fixed64,13,opt,name=seed_key,json=seedKey,proto3" json:"seed_key,omitempty"`      // the backlogs.SeedKey of the seed that led to it; zero if that is not known
-	Waiting       []uint64               `protobuf:"fixed64,14,rep,packed,name=waiting,proto3" json:"waiting,omitempty"`              // the Rules of the watches that have listed the link, and are not done with it
-	SavedAt       int64                  `protobuf:"varint,15,opt,name=saved_at,json=savedAt,proto3" json:"saved_at,omitempty"`       // when a crawl with other rules saved the link; zero if none has
-	DoubtedIn     string                 `protobuf:"bytes,16,opt,name=doubted_in,json=doubtedIn,proto3" json:"doubted_in,omitempty"`  // the last crawl whose capture of the URL may have another URL's content
-	TakenBack     bool                   `protobuf:"varint,17,opt,name=taken_back,json=takenBack,proto3" json:"taken_back,omitempty"` // it is listed only because a crawl that had saved it has left
-	Refused       uint64                 `protobuf:"fixed64,18,opt,name=refused,proto3" json:"refused,omitempty"`                     // the ledger.Cipher.Fingerprint of the secrets that the site last refused for it. A run with others tries it at once
+	Page          string                 `protobuf:"bytes,7,opt,name=page,proto3" json:"page,omitempty"`                             // the page that led to it, if via is only an embed or a redirect of that page
+	Seeds         uint64                 `protobuf:"fixed64,8,opt,name=seeds,proto3" json:"seeds,omitempty"`                         // of the crawl that listed it, as in Reach
+	Since         int64                  `protobuf:"varint,9,opt,name=since,proto3" json:"since,omitempty"`                          // when that crawl was made. The ages in only_new count from then
+	Crawls        []string               `protobuf:"bytes,10,rep,name=crawls,proto3" json:"crawls,omitempty"`                        // whose pages lack it, if it is an embed
+	Failures      int32                  `protobuf:"varint,11,opt,name=failures,proto3" json:"failures,omitempty"`                   // the crawls in which it has gone wrong
+	Rest          int32                  `protobuf:"varint,12,opt,name=rest,proto3" json:"rest,omitempty"`                           // how many runs pass before its next try
+	SeedKey       uint64                 `protobuf:"fixed64,13,opt,name=seed_key,json=seedKey,proto3" json:"seed_key,omitempty"`     // the backlogs.SeedKey of the seed that led to it; zero if that is not known
+	Waiting       []uint64               `protobuf:"fixed64,14,rep,packed,name=waiting,proto3" json:"waiting,omitempty"`             // the Rules of the watches that have listed the link, and are not done with it
+	SavedAt       int64                  `protobuf:"varint,15,opt,name=saved_at,json=savedAt,proto3" json:"saved_at,omitempty"`      // when a crawl with other rules saved the link; zero if none has
+	DoubtedIn     string                 `protobuf:"bytes,16,opt,name=doubted_in,json=doubtedIn,proto3" json:"doubted_in,omitempty"` // the last crawl whose capture of the URL may have another URL's content
+	Refused       uint64                 `protobuf:"fixed64,18,opt,name=refused,proto3" json:"refused,omitempty"`                    // the ledger.Cipher.Fingerprint of the secrets that the site last refused for it. A run with others tries it at once
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BacklogEntry) Reset() {
 	*x = BacklogEntry{}
-	mi := &file_collection_proto_msgTypes[3]
+	mi := &file_collection_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -322,7 +244,7 @@ func (x *BacklogEntry) String() string {
 func (*BacklogEntry) ProtoMessage() {}
 
 func (x *BacklogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[3]
+	mi := &file_collection_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -335,7 +257,7 @@ func (x *BacklogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BacklogEntry.ProtoReflect.Descriptor instead.
 func (*BacklogEntry) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{3}
+	return file_collection_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *BacklogEntry) GetUrl() string {
@@ -450,13 +372,6 @@ func (x *BacklogEntry) GetDoubtedIn() string {
 	return ""
 }
 
-func (x *BacklogEntry) GetTakenBack() bool {
-	if x != nil {
-		return x.TakenBack
-	}
-	return false
-}
-
 func (x *BacklogEntry) GetRefused() uint64 {
 	if x != nil {
 		return x.Refused
@@ -485,7 +400,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_collection_proto_msgTypes[4]
+	mi := &file_collection_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +412,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[4]
+	mi := &file_collection_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +425,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{4}
+	return file_collection_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Member) GetCrawl() string {
@@ -616,7 +531,7 @@ type ExternalSource struct {
 
 func (x *ExternalSource) Reset() {
 	*x = ExternalSource{}
-	mi := &file_collection_proto_msgTypes[5]
+	mi := &file_collection_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +543,7 @@ func (x *ExternalSource) String() string {
 func (*ExternalSource) ProtoMessage() {}
 
 func (x *ExternalSource) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[5]
+	mi := &file_collection_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +556,7 @@ func (x *ExternalSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExternalSource.ProtoReflect.Descriptor instead.
 func (*ExternalSource) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{5}
+	return file_collection_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ExternalSource) GetTenant() string {
@@ -726,7 +641,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_collection_proto_msgTypes[6]
+	mi := &file_collection_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +653,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[6]
+	mi := &file_collection_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +666,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{6}
+	return file_collection_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Membership) GetNow() *Member {
@@ -789,7 +704,7 @@ type MemberTotals struct {
 
 func (x *MemberTotals) Reset() {
 	*x = MemberTotals{}
-	mi := &file_collection_proto_msgTypes[7]
+	mi := &file_collection_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +716,7 @@ func (x *MemberTotals) String() string {
 func (*MemberTotals) ProtoMessage() {}
 
 func (x *MemberTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[7]
+	mi := &file_collection_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +729,7 @@ func (x *MemberTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberTotals.ProtoReflect.Descriptor instead.
 func (*MemberTotals) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{7}
+	return file_collection_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MemberTotals) GetCrawls() int64 {
@@ -871,7 +786,7 @@ type CollectionTable struct {
 
 func (x *CollectionTable) Reset() {
 	*x = CollectionTable{}
-	mi := &file_collection_proto_msgTypes[8]
+	mi := &file_collection_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +798,7 @@ func (x *CollectionTable) String() string {
 func (*CollectionTable) ProtoMessage() {}
 
 func (x *CollectionTable) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[8]
+	mi := &file_collection_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +811,7 @@ func (x *CollectionTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionTable.ProtoReflect.Descriptor instead.
 func (*CollectionTable) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{8}
+	return file_collection_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CollectionTable) GetName() string {
@@ -985,7 +900,7 @@ type CollectionManifest struct {
 
 func (x *CollectionManifest) Reset() {
 	*x = CollectionManifest{}
-	mi := &file_collection_proto_msgTypes[9]
+	mi := &file_collection_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +912,7 @@ func (x *CollectionManifest) String() string {
 func (*CollectionManifest) ProtoMessage() {}
 
 func (x *CollectionManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[9]
+	mi := &file_collection_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +925,7 @@ func (x *CollectionManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionManifest.ProtoReflect.Descriptor instead.
 func (*CollectionManifest) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{9}
+	return file_collection_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CollectionManifest) GetTables() []*CollectionTable {
@@ -1068,7 +983,7 @@ type CollectionRequest struct {
 
 func (x *CollectionRequest) Reset() {
 	*x = CollectionRequest{}
-	mi := &file_collection_proto_msgTypes[10]
+	mi := &file_collection_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +995,7 @@ func (x *CollectionRequest) String() string {
 func (*CollectionRequest) ProtoMessage() {}
 
 func (x *CollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[10]
+	mi := &file_collection_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1008,7 @@ func (x *CollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionRequest.ProtoReflect.Descriptor instead.
 func (*CollectionRequest) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{10}
+	return file_collection_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CollectionRequest) GetTenant() string {
@@ -1143,7 +1058,7 @@ type Label struct {
 
 func (x *Label) Reset() {
 	*x = Label{}
-	mi := &file_collection_proto_msgTypes[11]
+	mi := &file_collection_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1070,7 @@ func (x *Label) String() string {
 func (*Label) ProtoMessage() {}
 
 func (x *Label) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[11]
+	mi := &file_collection_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1083,7 @@ func (x *Label) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Label.ProtoReflect.Descriptor instead.
 func (*Label) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{11}
+	return file_collection_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Label) GetTenant() string {
@@ -1210,17 +1125,11 @@ const file_collection_proto_rawDesc = "" +
 	"\x06before\x18\t \x01(\v2\x17.fairshare.MemberTotalsR\x06before\x12,\n" +
 	"\abacklog\x18\x1e \x01(\v2\x12.fairshare.BacklogR\abacklog\x12>\n" +
 	"\x11signed_in_backlog\x18\x1f \x01(\v2\x12.fairshare.BacklogR\x0fsignedInBacklog\x12\x16\n" +
-	"\x06search\x18( \x01(\tR\x06search\"\xac\x01\n" +
+	"\x06search\x18( \x01(\tR\x06search\"L\n" +
 	"\aBacklog\x12\"\n" +
 	"\x04list\x18\x01 \x01(\v2\x0e.fairshare.RefR\x04list\x12\x1d\n" +
 	"\n" +
-	"doubted_at\x18\x02 \x01(\x03R\tdoubtedAt\x12\x18\n" +
-	"\awatched\x18\x03 \x01(\bR\awatched\x12+\n" +
-	"\aleavers\x18\x04 \x03(\v2\x11.fairshare.LeaverR\aleavers\x12\x17\n" +
-	"\aleft_at\x18\x05 \x01(\x03R\x06leftAt\"2\n" +
-	"\x06Leaver\x12\x14\n" +
-	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x12\n" +
-	"\x04urls\x18\x02 \x01(\x03R\x04urls\"\xba\x03\n" +
+	"doubted_at\x18\x02 \x01(\x03R\tdoubtedAt\"\x9b\x03\n" +
 	"\fBacklogEntry\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x10\n" +
 	"\x03via\x18\x02 \x01(\tR\x03via\x12\x12\n" +
@@ -1239,9 +1148,7 @@ const file_collection_proto_rawDesc = "" +
 	"\awaiting\x18\x0e \x03(\x06R\awaiting\x12\x19\n" +
 	"\bsaved_at\x18\x0f \x01(\x03R\asavedAt\x12\x1d\n" +
 	"\n" +
-	"doubted_in\x18\x10 \x01(\tR\tdoubtedIn\x12\x1d\n" +
-	"\n" +
-	"taken_back\x18\x11 \x01(\bR\ttakenBack\x12\x18\n" +
+	"doubted_in\x18\x10 \x01(\tR\tdoubtedIn\x12\x18\n" +
 	"\arefused\x18\x12 \x01(\x06R\arefused\"\xac\x02\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x12\n" +
@@ -1330,47 +1237,45 @@ func file_collection_proto_rawDescGZIP() []byte {
 	return file_collection_proto_rawDescData
 }
 
-var file_collection_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_collection_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_collection_proto_goTypes = []any{
 	(*CollectionRecord)(nil),   // 0: fairshare.CollectionRecord
 	(*Backlog)(nil),            // 1: fairshare.Backlog
-	(*Leaver)(nil),             // 2: fairshare.Leaver
-	(*BacklogEntry)(nil),       // 3: fairshare.BacklogEntry
-	(*Member)(nil),             // 4: fairshare.Member
-	(*ExternalSource)(nil),     // 5: fairshare.ExternalSource
-	(*Membership)(nil),         // 6: fairshare.Membership
-	(*MemberTotals)(nil),       // 7: fairshare.MemberTotals
-	(*CollectionTable)(nil),    // 8: fairshare.CollectionTable
-	(*CollectionManifest)(nil), // 9: fairshare.CollectionManifest
-	(*CollectionRequest)(nil),  // 10: fairshare.CollectionRequest
-	(*Label)(nil),              // 11: fairshare.Label
-	nil,                        // 12: fairshare.ExternalSource.MembersEntry
-	nil,                        // 13: fairshare.ExternalSource.LoansEntry
-	(*Ref)(nil),                // 14: fairshare.Ref
-	(*Need)(nil),               // 15: fairshare.Need
+	(*BacklogEntry)(nil),       // 2: fairshare.BacklogEntry
+	(*Member)(nil),             // 3: fairshare.Member
+	(*ExternalSource)(nil),     // 4: fairshare.ExternalSource
+	(*Membership)(nil),         // 5: fairshare.Membership
+	(*MemberTotals)(nil),       // 6: fairshare.MemberTotals
+	(*CollectionTable)(nil),    // 7: fairshare.CollectionTable
+	(*CollectionManifest)(nil), // 8: fairshare.CollectionManifest
+	(*CollectionRequest)(nil),  // 9: fairshare.CollectionRequest
+	(*Label)(nil),              // 10: fairshare.Label
+	nil,                        // 11: fairshare.ExternalSource.MembersEntry
+	nil,                        // 12: fairshare.ExternalSource.LoansEntry
+	(*Ref)(nil),                // 13: fairshare.Ref
+	(*Need)(nil),               // 14: fairshare.Need
 }
 var file_collection_proto_depIdxs = []int32{
-	7,  // 0: fairshare.CollectionRecord.before:type_name -> fairshare.MemberTotals
+	6,  // 0: fairshare.CollectionRecord.before:type_name -> fairshare.MemberTotals
 	1,  // 1: fairshare.CollectionRecord.backlog:type_name -> fairshare.Backlog
 	1,  // 2: fairshare.CollectionRecord.signed_in_backlog:type_name -> fairshare.Backlog
-	14, // 3: fairshare.Backlog.list:type_name -> fairshare.Ref
-	2,  // 4: fairshare.Backlog.leavers:type_name -> fairshare.Leaver
-	12, // 5: fairshare.ExternalSource.members:type_name -> fairshare.ExternalSource.MembersEntry
-	13, // 6: fairshare.ExternalSource.loans:type_name -> fairshare.ExternalSource.LoansEntry
-	4,  // 7: fairshare.Membership.now:type_name -> fairshare.Member
-	4,  // 8: fairshare.Membership.indexed:type_name -> fairshare.Member
-	14, // 9: fairshare.CollectionTable.root:type_name -> fairshare.Ref
-	7,  // 10: fairshare.CollectionTable.totals:type_name -> fairshare.MemberTotals
-	8,  // 11: fairshare.CollectionManifest.tables:type_name -> fairshare.CollectionTable
-	6,  // 12: fairshare.CollectionManifest.memberships:type_name -> fairshare.Membership
-	14, // 13: fairshare.CollectionManifest.backlog:type_name -> fairshare.Ref
-	4,  // 14: fairshare.ExternalSource.MembersEntry.value:type_name -> fairshare.Member
-	15, // 15: fairshare.ExternalSource.LoansEntry.value:type_name -> fairshare.Need
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	13, // 3: fairshare.Backlog.list:type_name -> fairshare.Ref
+	11, // 4: fairshare.ExternalSource.members:type_name -> fairshare.ExternalSource.MembersEntry
+	12, // 5: fairshare.ExternalSource.loans:type_name -> fairshare.ExternalSource.LoansEntry
+	3,  // 6: fairshare.Membership.now:type_name -> fairshare.Member
+	3,  // 7: fairshare.Membership.indexed:type_name -> fairshare.Member
+	13, // 8: fairshare.CollectionTable.root:type_name -> fairshare.Ref
+	6,  // 9: fairshare.CollectionTable.totals:type_name -> fairshare.MemberTotals
+	7,  // 10: fairshare.CollectionManifest.tables:type_name -> fairshare.CollectionTable
+	5,  // 11: fairshare.CollectionManifest.memberships:type_name -> fairshare.Membership
+	13, // 12: fairshare.CollectionManifest.backlog:type_name -> fairshare.Ref
+	3,  // 13: fairshare.ExternalSource.MembersEntry.value:type_name -> fairshare.Member
+	14, // 14: fairshare.ExternalSource.LoansEntry.value:type_name -> fairshare.Need
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_collection_proto_init() }
@@ -1385,7 +1290,7 @@ func file_collection_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_collection_proto_rawDesc), len(file_collection_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

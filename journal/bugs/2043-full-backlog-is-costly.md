@@ -7,6 +7,6 @@ Still wrong: Beside a backlog of 250,000 URLs, a run took 1.7 s instead of 0.3 s
 
 **Cause.** The leader rewrites the whole list, and each round of a run scans it.
 
-**Fix.** A merge now keeps the list encoded, and decodes only the entries that it changes. The figures above are from before that, and have not been taken again. Rounds still scan the whole list.
+**Fix.** None was attempted.
 
 **Test.** `TestARoundReadsLittleOfABacklogThatHasNothingForItsWatch` in `internal/archive/backlogs` is expected to fail. It counts the entries that a round decodes. No test shows the leader's memory.

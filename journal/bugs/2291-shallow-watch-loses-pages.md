@@ -8,6 +8,6 @@ Status: mended
 
 **Cause.** The backlog took the page back at its depth in the deleted crawl, which no run admits.
 
-**Fix.** A capture beyond the watch's `max_depth` spares no request.
+**Fix.** The backlog [takes no pages back](../205-a-backlog-takes-pages-back.md#why-it-was-taken-out), so the watch searches its own runs and warns, as in format 12. No release lost the page in silence. The loss itself is part of [2042](2042-incomplete-backlog.md).
 
-**Test.** `TestAShallowWatchKeepsItsPagesWhenADeeperCrawlIsDeleted` in `internal/faulttest`.
+**Test.** `TestAShallowWatchKeepsItsPagesWhenADeeperCrawlIsDeleted` in `internal/faulttest` demands the warning.

@@ -8,7 +8,6 @@
 //     committed log and index, so it needs no holder, and a cancel changes nothing. One transaction replaces the
 //     list and marks the crawl's head. Until then the ledger keeps the log, even if the crawl is deleted.
 //   - A run with only_new reads the list in rounds (pick.go). Reading takes nothing out of it, so a run that dies loses nothing.
-//   - When a user deletes a crawl or moves it out, the leader lists the crawl's pages again (takeback.go). Until then the crawl stays readable.
 //   - A crawl whose head lacks the list's mark is unlisted. An earlier format wrote it, or the list has been lost or doubted since:
 //     a user has moved a crawl in or out, or deleted one. The next run with its seed searches its pages instead, once.
 //     See worker/pipeline/unlisted.go.

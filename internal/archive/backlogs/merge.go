@@ -82,28 +82,15 @@ type merger struct {
 	err      error
 }
 
-func newMerger(ctx context.Context, list List, r *Remains) *merger {
+// Merge returns a backlog after a crawl. What the crawl has not touched keeps its place. What it has left pending goes to the
+// end, and behind that goes what has failed. So no group of entries can keep the runs from the others.
+func Merge(ctx context.Context, list List, r *Remains) (Merged, error) {
 	m := &merger{Remains: r, ctx: ctx, old: map[Key]encodedEntry{}, outcomes: map[Key]*outcome{}, origins: map[string]origin{}, seedKeys: map[uint32]uint64{}, lists: map[string]bool{}}
 	m.Numbers = SeedNumbers{}
 	for raw := range list.encoded() {
 		key, _ := raw.glance()
 		m.old[key] = raw
 	}
-	return m
-}
-
-func (m *merger) noteIfSeed(e *index.Entry) {
-	if m.Retry == nil && (crawl.Entry{Path: e.Hops}).IsSeed() {
-		if m.Numbers.Add(e.URL, uint32(e.Seed)); e.Hops == "" && len(m.seedKeys) < maxSeedNumbers {
-			m.seedKeys[uint32(e.Seed)] = SeedKey(e.URL)
-		}
-	}
-}
-
-// Merge returns a backlog after a crawl. What the crawl has not touched keeps its place. What it has left pending goes to the
-// end, and behind that goes what has failed. So no group of entries can keep the runs from the others.
-func Merge(ctx context.Context, list List, r *Remains) (Merged, error) {
-	m := newMerger(ctx, list, r)
 	unlisted := r.Unread + m.readOutcomes()
 	moved, settled, wanted := map[Key]bool{}, map[Key]bool{}, map[Key]bool{}
 	var end List
@@ -209,7 +196,11 @@ func (m *merger) readOutcomes() (unlisted int64) {
 		if e.IsRobots() || e.Name() != e.URL {
 			continue
 		}
-		m.noteIfSeed(&e)
+		if m.Retry == nil && (crawl.Entry{Path: e.Hops}).IsSeed() {
+			if m.Numbers.Add(e.URL, uint32(e.Seed)); e.Hops == "" && len(m.seedKeys) < maxSeedNumbers {
+				m.seedKeys[uint32(e.Seed)] = SeedKey(e.URL)
+			}
+		}
 		if e.Kind == index.KindList && len(m.lists) < maxLists {
 			m.lists[strings.Clone(e.URL)] = true
 		}
@@ -332,7 +323,7 @@ func (m *merger) entry(way crawl.Entry) *Entry {
 	if len(crawls) > maxLacking {
 		crawls = slices.Delete(crawls, 1, 1+len(crawls)-maxLacking)
 	}
-	e.TakenBack, e.Refused = false, old.Refused
+	e.Refused = old.Refused
 	e.Failures, e.Rest, e.Crawls, e.Waiting, e.SavedAt, e.DoubtedIn = old.Failures, old.Rest, crawls, old.Waiting, 0, old.DoubtedIn
 	return m.waitingFor(e)
 }

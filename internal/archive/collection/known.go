@@ -138,8 +138,6 @@ func (k *Known) find(ctx context.Context, name string, since time.Time, embed bo
 		}
 		if !c.isGood(doubts) || c.Crawl <= k.after || c.IsImported() || c.Time.Before(since) || c.IsEmbed() != embed || c.Secret != k.spec.IsSignedIn() || embed && c.Deleted && !needs.Names(c.Crawl) {
 			return false, nil
-		} else if beyond, err := k.liesTooDeep(ctx, c); beyond || err != nil {
-			return false, err
 		}
 		return k.isSound(ctx, c)
 	}
@@ -209,16 +207,6 @@ func (k *Known) Covers(ctx context.Context, c *Capture, depth uint32) (bool, err
 func (k *Known) covers(ctx context.Context, c *Capture, depth uint32) (bool, error) {
 	coverage, err := k.coverageOf(ctx, c)
 	return coverage != nil && coverage.Covers(crawl.DepthOf(c.Hops), k.reach, depth), err
-}
-
-// liesTooDeep reports whether a crawl that goes deeper has saved a page beyond this one's max_depth. Such a capture
-// spares no request. If its crawl left the collection, the backlog would list the page at a depth where no run takes it up.
-func (k *Known) liesTooDeep(ctx context.Context, c *Capture) (bool, error) {
-	if c.IsEmbed() || int64(crawl.DepthOf(c.Hops)) <= k.reach.MaxDepth {
-		return false, nil
-	}
-	coverage, err := k.coverageOf(ctx, c)
-	return coverage != nil && coverage.GoesDeeperThan(k.reach), err
 }
 
 // coverageOf returns nil if the capture's crawl is lost.

@@ -6,11 +6,8 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"slices"
 	"sync"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/backlogs"
@@ -53,14 +50,6 @@ type backlogLane struct {
 	large  bool
 }
 
-// firstOf returns the crawl with which a backlog's next turn begins. Leavers go first, since their room is not free until then.
-func firstOf(due rules.DueBacklog) (id string, large bool) {
-	if leavers := due.Backlog.GetLeavers(); len(leavers) > 0 {
-		return leavers[0].Crawl, leavers[0].Urls > largeCrawlURLs
-	}
-	return due.Crawls[0].ID, isLarge(due.Crawls[0])
-}
-
 func isLarge(c ledger.Crawl) bool {
 	return c.Head.Position.Saved+c.Head.Position.Failed > largeCrawlURLs
 }
@@ -80,10 +69,9 @@ func (k *backlogKeeper) start(ctx context.Context) error {
 		free[lane.large]--
 	}
 	for _, due := range ledger.View(k.cfg.Ledger, (*rules.Collections).DueBacklogs) {
-		first, large := firstOf(due)
-		lane := backlogLane{due.Collection.Tenant, large}
+		lane := backlogLane{due.Collection.Tenant, isLarge(due.Crawls[0])}
 		switch {
-		case k.turns[lane], !k.rests[lane].IsZero(), now.Before(k.failed[first].again):
+		case k.turns[lane], !k.rests[lane].IsZero(), now.Before(k.failed[due.Crawls[0].ID].again):
 		case byLane[lane] != nil:
 			byLane[lane] = append(byLane[lane], due)
 		case free[lane.large] > 0:
@@ -101,7 +89,7 @@ func (k *backlogKeeper) start(ctx context.Context) error {
 func (k *backlogKeeper) takeTurn(ctx context.Context, lane backlogLane, all []rules.DueBacklog) {
 	began := time.Now()
 	for end := began.Add(backlogTurn); len(all) > 0 && time.Now().Before(end); all = all[1:] {
-		first, _ := firstOf(all[0])
+		first := all[0].Crawls[0].ID
 		k.mu.Lock()
 		failures := k.failed[first].times
 		k.mu.Unlock()
@@ -124,31 +112,17 @@ func (k *backlogKeeper) takeTurn(ctx context.Context, lane backlogLane, all []ru
 // update adds at least the first crawl that a backlog lacks, and more until some time. It has failed so often before.
 func (k *backlogKeeper) update(ctx context.Context, due rules.DueBacklog, end time.Time, failures int) error {
 	due.Crawls = due.Crawls[:min(len(due.Crawls), rules.HeadsPerTxn)]
-	first, _ := firstOf(due)
-	unchanged := func() *wire.Backlog { return cmp.Or(proto.CloneOf(due.Backlog), new(wire.Backlog)) }
-	hasLeavers := len(due.Backlog.GetLeavers()) > 0
-	if hasLeavers {
-		due.Crawls = nil
-	}
-	change := &rules.BacklogChange{DueBacklog: due, After: unchanged(), Overflows: map[string]*wire.Warning{}}
+	change := &rules.BacklogChange{DueBacklog: due, After: due.Backlog, Overflows: map[string]*wire.Warning{}}
 	name, done := k.indexer.tables.begin(due.Collection.Id)
 	defer done()
 	if err := k.merge(ctx, change, rules.BacklogObject(name), end, failures >= damageTries); err != nil {
 		// In a full store, deleting these crawls must be able to make room.
-		isFinal := errors.Is(err, store.ErrFull) || partition.Damaged(err) || hasLeavers // A deletion must not wait for long.
+		isFinal := errors.Is(err, store.ErrFull) || partition.Damaged(err)
 		if failures < damageTries || !isFinal && failures < mostBacklogTries || k.cfg.CheckStore(ctx) != nil {
 			return err
 		}
-		k.cfg.Log.Warn("a collection's backlog goes without what some crawls have left unsaved, and the next runs will search their pages", "first", first, "error", err)
-		change.After, change.Overflows, change.Unlisted = unchanged(), nil, true
-		if hasLeavers {
-			change.After.Leavers = change.After.Leavers[1:]
-			rules.DoubtBacklog(change.After, time.Now())
-		}
-	}
-	change.After.Watched = change.After.Watched || slices.ContainsFunc(change.Crawls, func(c ledger.Crawl) bool { return c.Spec.OnlyNew != nil })
-	if proto.Size(change.After) == 0 {
-		change.After = nil
+		k.cfg.Log.Warn("a collection's backlog goes without what some crawls have left unsaved, and the next runs will search their pages", "first", due.Crawls[0].ID, "error", err)
+		change.After, change.Overflows, change.Unlisted = due.Backlog, nil, true
 	}
 	// It goes on until it knows the outcome, since a list that may yet land must not be deleted.
 	isKnown := func(err error) bool { return !errors.Is(err, ledger.ErrUnavailable) }
@@ -168,24 +142,16 @@ func (k *backlogKeeper) merge(ctx context.Context, change *rules.BacklogChange, 
 	before, err := k.read(reading, change.Backlog.GetList())
 	if believesDamage && partition.Damaged(err) && k.cfg.CheckStore(ctx) == nil {
 		k.cfg.Log.Warn("a collection's backlog is lost, and its watches will search their earlier runs instead", "tenant", change.Collection.Tenant, "collection", change.Collection.Name, "error", err)
-		change.After.List = nil
-		rules.DoubtBacklog(change.After, time.Now())
+		change.After = &wire.Backlog{DoubtedAt: time.Now().UnixNano()}
 	} else if err != nil {
 		return err
 	}
 	after, all := before, change.Crawls
-	if change.IsEmpty {
-		after, change.After.Leavers = before.WithoutTakenBack(), nil
-	} else if len(change.After.Leavers) > 0 {
-		if after, err = k.takeBack(ctx, before, change.After, end); err != nil {
-			return err
-		}
-	}
 	for i, c := range all {
 		if i > 0 && (isLarge(c) || time.Now().After(end)) {
 			break
 		}
-		merged, err := k.add(ctx, after, c, change.After.LeftAt)
+		merged, err := k.add(ctx, after, c)
 		if err != nil && i == 0 {
 			change.Crawls = all[:1]
 			return err
@@ -200,6 +166,7 @@ func (k *backlogKeeper) merge(ctx context.Context, change *rules.BacklogChange, 
 	if !bytes.Equal(before, after) { // Most runs of a watch change nothing.
 		writing, cancel := context.WithTimeout(ctx, time.Minute)
 		defer cancel()
+		change.After = &wire.Backlog{DoubtedAt: change.After.GetDoubtedAt()}
 		change.After.List, err = after.Write(writing, k.cfg.Store, object)
 		return err
 	}
@@ -224,69 +191,24 @@ func (k *backlogKeeper) read(ctx context.Context, ref *wire.Ref) (backlogs.List,
 }
 
 // add returns a backlog after one more crawl.
-func (k *backlogKeeper) add(ctx context.Context, list backlogs.List, c ledger.Crawl, leftAt int64) (backlogs.Merged, error) {
+func (k *backlogKeeper) add(ctx context.Context, list backlogs.List, c ledger.Crawl) (backlogs.Merged, error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout+time.Duration(c.Head.Position.Saved)*time.Millisecond)
 	defer cancel()
 	remains, err := partition.ReadRemains(ctx, k.cfg.Store, &c.Spec, c.Head.Position)
 	if err != nil {
 		return backlogs.Merged{}, err
 	}
-	if c.Record.Created < leftAt { // What it has found in the collection may have left since.
-		remains.Settled = nil
-	}
 	remains.Secrets = k.cfg.Ledger.Cipher().Fingerprint(c.Spec)
-	remains.HasLeft = c.Kept != nil && !c.Kept.Pruned || c.Label != nil && c.Label.Collection != c.Record.Collection
-	if err := k.describe(ctx, remains, c); err != nil {
-		return backlogs.Merged{}, err
-	}
-	return backlogs.Merge(ctx, list, remains)
-}
-
-// takeBack returns a list after at least the first of a backlog's leavers, and after more until some time. It takes those out of the backlog.
-func (k *backlogKeeper) takeBack(ctx context.Context, list backlogs.List, b *wire.Backlog, end time.Time) (backlogs.List, error) {
-	for i, leaver := range b.Leavers {
-		if i > 0 && (leaver.Urls > largeCrawlURLs || time.Now().After(end)) {
-			break
-		}
-		merged, err := k.takeBackOne(ctx, list, leaver)
-		if err != nil && i == 0 {
-			return nil, err
-		} else if err != nil { // Its failures count once it is the first.
-			break
-		}
-		if list, b.Leavers = merged.List, b.Leavers[1:]; merged.Overflow.Count > 0 {
-			rules.DoubtBacklog(b, time.Now())
-		}
-	}
-	return list, nil
-}
-
-func (k *backlogKeeper) takeBackOne(ctx context.Context, list backlogs.List, leaver *wire.Leaver) (backlogs.Merged, error) {
-	ctx, cancel := context.WithTimeout(ctx, catalogTimeout+time.Duration(leaver.Urls)*time.Millisecond)
-	defer cancel()
-	c, err := k.indexer.catalog.Needed(ctx, "", leaver.Crawl)
-	if err != nil {
-		return backlogs.Merged{}, err
-	}
-	remains := &backlogs.Remains{Watch: backlogs.Watch{Seeds: archive.ReachOf(&c.Spec).Seeds}}
-	if c.Spec.IsRetry() {
-		remains.Retry = &c.Spec.Retry
-	}
-	if err := k.describe(ctx, remains, c); err != nil {
-		return backlogs.Merged{}, err
-	}
-	return backlogs.TakeBack(ctx, list, remains)
-}
-
-// describe adds to a crawl's remains what the catalog knows.
-func (k *backlogKeeper) describe(ctx context.Context, remains *backlogs.Remains, c ledger.Crawl) (err error) {
 	remains.Crawl, remains.Created = c.ID, time.Unix(0, c.Record.Created)
+	remains.HasLeft = c.Kept != nil && !c.Kept.Pruned || c.Label != nil && c.Label.Collection != c.Record.Collection
 	if c.Spec.IsRetry() { // What it leaves is the business of whoever has the first crawl's seeds, which may lie in a list.
 		if first, err := k.indexer.catalog.Needed(ctx, "", c.Spec.Retry.Of[0]); err == nil {
 			own, theirs := archive.ReachOf(&c.Spec), archive.ReachOf(&first.Spec)
 			remains.Watch, remains.Lead = backlogs.WatchOf(&first.Spec, remains.Scope), uint32(max(0, theirs.MaxDepth-own.MaxDepth))
 		}
 	}
-	remains.Index, err = k.indexer.index.Latest(ctx, k.indexer.catalog.ArchiveOf(c.ID))
-	return err
+	if remains.Index, err = k.indexer.index.Latest(ctx, k.indexer.catalog.ArchiveOf(c.ID)); err != nil {
+		return backlogs.Merged{}, err
+	}
+	return backlogs.Merge(ctx, list, remains)
 }

@@ -83,8 +83,7 @@ func (s *Catalog) editKept(t *Tx, id string, edit func(*wire.KeptCrawl)) {
 }
 
 func (s *Catalog) isInUse(id string) bool {
-	return s.mayHaveRetries(id) || len(s.schedules.bases[id]) > 0 || s.awaitsRetirement(id) || s.collections.externals[id].GetLeft() != 0 || s.collections.isWhollyReferenced(id) || s.collections.awaitsBacklog(id) ||
-		isLeaver(s.collections.byID[s.kept[id].GetCollection()], id)
+	return s.mayHaveRetries(id) || len(s.schedules.bases[id]) > 0 || s.awaitsRetirement(id) || s.collections.externals[id].GetLeft() != 0 || s.collections.isWhollyReferenced(id) || s.collections.awaitsBacklog(id)
 }
 
 // awaitsRetirement reports whether a kept crawl cannot be examined until some have left the ledger.

@@ -66,7 +66,6 @@ func (s *Catalog) unappliedOf(tenant string, wanted func(id string) bool) (ids [
 // discard is Delete for a pruned run.
 func (s *Catalog) discard(t *Tx, run Crawl, mark *wire.KeptCrawl) {
 	kept := proto.CloneOf(mark)
-	s.collections.leaveBacklog(t, run, kept.Collection, kept.Secret, !run.Discard)
 	s.leaveCollection(t, run, kept, true)
 	s.collections.setMember(t, kept.Collection, run.ID, kept.Member, nil)
 	kept.Member, kept.Pruned, kept.Needed, kept.Settled = nil, false, false, false

@@ -201,17 +201,15 @@ func (s *Catalog) deleteCrawl(t *Tx, doomed Crawl, asked int64, pruned bool) err
 	kept := &wire.KeptCrawl{Tenant: record.Tenant, Bytes: ChargedBytes(doomed.Head), At: t.env.Now.UnixNano(), Collection: current.Record.Collection}
 	kept.Secret, kept.Pruned, kept.Discard = current.IsSignedIn(), pruned, doomed.Discard
 	needed := s.mayBeNeeded(t, doomed, asked) || s.collections.isExternalSource(t, id) || mayBeReferenced(current) || len(s.collections.ReferencesTo(id)) > 0 || s.collections.isWhollyReferenced(id)
-	isLeaver := false
 	if s.collections.byID[kept.Collection] != nil && pruned {
 		kept.Member = ownMember(current)
 		kept.Member.Deleted, kept.Member.Pruned = true, true
 		s.noteSuccession(t, current, kept)
 	} else {
-		isLeaver = s.collections.leaveBacklog(t, current, kept.Collection, kept.Secret, !kept.Discard)
 		s.leaveCollection(t, current, kept, needed)
 	}
 	s.collections.setMember(t, kept.Collection, id, s.collections.memberOf(current), kept.Member)
-	if needed || isLeaver || kept.Member != nil || s.isBase(t, doomed) || s.mayHaveRetries(id) || s.collections.awaitsBacklog(id) {
+	if needed || kept.Member != nil || s.isBase(t, doomed) || s.mayHaveRetries(id) || s.collections.awaitsBacklog(id) {
 		t.put(keyKept+id, kept)
 	} else {
 		s.storage.addRetiredBytes(t, kept.Tenant, -s.erase(t, id, kept))
@@ -221,6 +219,9 @@ func (s *Catalog) deleteCrawl(t *Tx, doomed Crawl, asked int64, pruned bool) err
 
 // leaveCollection puts in doubt a deleted crawl's sources, and the references to it if it may be needed.
 func (s *Catalog) leaveCollection(t *Tx, c Crawl, kept *wire.KeptCrawl, needed bool) {
+	if !c.Spec.IsImport() { // URLs have left the backlog, or never entered it, because this crawl had them.
+		s.collections.doubtBacklog(t, kept.Collection, kept.Secret)
+	}
 	if s.collections.doubtExternalSourcesOf(t, c); needed {
 		s.collections.editExternalSource(t, c.ID, kept.Tenant, func(g *wire.ExternalSource) {
 			if s.collections.noteLeft(t, g, kept.Collection); mayBeReferenced(c) {

@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,9 +15,6 @@ import (
 
 // noBacklog marks a crawl whose unsaved URLs could not be stored. It is no backlog's mark, so the next run searches the crawl's pages.
 const noBacklog = "-"
-
-// maxLeavers bounds those of one backlog. A further crawl that leaves puts the backlog in doubt.
-const maxLeavers = 1024
 
 // CollectionsPrefix begins the names of all tables and backlogs.
 const CollectionsPrefix = "collections/"
@@ -42,13 +38,8 @@ func setBacklog(c *wire.CollectionRecord, signedIn bool, b *wire.Backlog) {
 }
 
 // markOf returns what the heads of the crawls in a backlog say. It changes when the list is lost or doubted.
-// When a crawl leaves, only the part after the plus sign changes: see backlogs.MayLack.
 func markOf(c *wire.CollectionRecord, b *wire.Backlog) string {
-	mark := fmt.Sprintf("%s/%d", c.Id, b.GetDoubtedAt())
-	if b.GetLeftAt() != 0 {
-		mark += fmt.Sprint("+", b.LeftAt)
-	}
-	return mark
+	return fmt.Sprintf("%s/%d", c.Id, b.GetDoubtedAt())
 }
 
 func backlogBytes(c *wire.CollectionRecord) int64 {
@@ -92,13 +83,12 @@ func (s *Collections) isSignedIn(c *crawlState) bool {
 	return c.spec.IsSignedIn() || s.catalog.WasSignedIn(c.id)
 }
 
-// A DueBacklog is a backlog, and the ended crawls that it lacks, the earliest first. It may also have leavers, or only those.
+// A DueBacklog is a backlog, and the ended crawls that it lacks, the earliest first.
 type DueBacklog struct {
 	Collection *wire.CollectionRecord
 	SignedIn   bool
 	Backlog    *wire.Backlog
 	Crawls     []Crawl
-	IsEmpty    bool // the collection has no crawl, and the backlog has leavers
 }
 
 // DueBacklogs returns the backlogs that lack crawls, the one that has waited longest first.
@@ -128,19 +118,6 @@ func (s *Collections) DueBacklogs() (due []DueBacklog) {
 		found.Spec.Seeds = c.seeds
 		due[places[of]].Crawls = append(due[places[of]].Crawls, found)
 	}
-	lacking := len(due)
-	for _, record := range s.byID {
-		for _, signedIn := range []bool{false, true} {
-			b := backlogOf(record, signedIn)
-			if _, known := places[kind{record.Id, signedIn}]; !known && len(b.GetLeavers()) > 0 {
-				due = append(due, DueBacklog{Collection: record, SignedIn: signedIn, Backlog: b})
-			}
-		}
-	}
-	for i, d := range due {
-		due[i].IsEmpty = len(d.Backlog.GetLeavers()) > 0 && s.describeCollection(d.Collection).Crawls == 0
-	}
-	slices.SortFunc(due[lacking:], func(a, b DueBacklog) int { return cmp.Compare(a.Backlog.LeftAt, b.Backlog.LeftAt) })
 	return due
 }
 
@@ -153,9 +130,6 @@ func (s *Collections) LocateBacklog(id string) (*wire.CollectionManifest, error)
 	record, signedIn := s.byID[reader.record.Collection], s.isSignedIn(reader)
 	b := backlogOf(record, signedIn)
 	m := &wire.CollectionManifest{Backlog: b.GetList(), BacklogMark: markOf(record, b)}
-	for _, leaver := range b.GetLeavers() {
-		m.BacklogDue = append(m.BacklogDue, leaver.Crawl)
-	}
 	for id, c := range s.crawls.logged {
 		if s.hasBacklog(c) && c.record.Collection == record.Id && c.state().Ended() && s.isSignedIn(c) == signedIn {
 			if shown := s.crawls.backedUpHead(c); shown == nil || shown.BacklogMark == "" { // Workers are shown only backed-up heads.
@@ -193,8 +167,6 @@ func (s *Collections) ChangeBacklog(t *Tx, c BacklogChange) {
 		// A run that began before the list was doubted has trusted it, and has not searched the runs before it.
 		if head.BacklogMark = markOf(c.Collection, c.After); c.Unlisted || now.record.Created < c.After.GetDoubtedAt() {
 			head.BacklogMark = noBacklog
-		} else if now.record.Created < c.After.GetLeftAt() {
-			head.BacklogMark += noBacklog
 		}
 		if w := c.Overflows[ended.ID]; w != nil {
 			head.Position = head.Position.Concluded(&wire.Conclusion{Warnings: []*wire.Warning{w}})
@@ -203,51 +175,23 @@ func (s *Collections) ChangeBacklog(t *Tx, c BacklogChange) {
 	}
 }
 
-// editBacklog changes a copy of a backlog. A transaction may call it once for each collection.
-func (s *Collections) editBacklog(t *Tx, collection string, signedIn bool, edit func(*wire.Backlog)) {
+// doubtBacklog says that a collection's backlog may lack URLs that the collection lacks. The list stays, but no crawl has its
+// new mark, so each watch's next run searches its earlier runs once. A transaction may call it once for each collection.
+func (s *Collections) doubtBacklog(t *Tx, collection string, signedIn bool) {
 	if s.byID[collection] == nil || !s.stillHas(t, s.byID[collection]) {
 		return
 	}
 	record := proto.CloneOf(s.byID[collection])
-	b := cmp.Or(backlogOf(record, signedIn), new(wire.Backlog))
-	edit(b)
-	setBacklog(record, signedIn, b)
+	before := backlogOf(record, signedIn)
+	setBacklog(record, signedIn, &wire.Backlog{List: before.GetList(), DoubtedAt: max(t.env.Now.UnixNano(), before.GetDoubtedAt()+1)})
 	s.putCollection(t, record)
 }
 
-// DoubtBacklog says that a backlog may lack URLs that its collection lacks. The list stays, but no crawl has its
-// new mark, so each watch's next run searches its earlier runs once, and warns.
-func DoubtBacklog(b *wire.Backlog, now time.Time) { b.DoubtedAt = max(now.UnixNano(), b.DoubtedAt+1) }
-
-// leaveBacklog is for a crawl that is deleted or moved out. URLs have left the backlog, or have never entered it, because the crawl had them.
-// So the crawl becomes a leaver: it stays readable until the leader has listed its pages. No watch relies on an import, or on a crawl that is running.
-// A collection that has had no watch takes nothing back, and so keeps no list of what its users have deleted.
-func (s *Collections) leaveBacklog(t *Tx, c Crawl, collection string, signedIn, mayStay bool) (isLeaver bool) {
-	if c.Spec.IsImport() {
-		return false
-	}
-	s.editBacklog(t, collection, signedIn, func(b *wire.Backlog) {
-		if !mayStay || !b.Watched || len(b.Leavers) == maxLeavers {
-			DoubtBacklog(b, t.env.Now)
-			return
-		}
-		b.LeftAt = max(t.env.Now.UnixNano(), b.LeftAt+1)
-		if isLeaver = c.Record.Finished != 0; isLeaver {
-			b.Leavers = append(b.Leavers, &wire.Leaver{Crawl: c.ID, Urls: c.Head.GetPosition().GetSaved()})
-		}
-	})
-	return isLeaver
-}
-
-func isLeaver(c *wire.CollectionRecord, crawl string) bool {
-	is := func(l *wire.Leaver) bool { return l.Crawl == crawl }
-	return slices.ContainsFunc(c.GetBacklog().GetLeavers(), is) || slices.ContainsFunc(c.GetSignedInBacklog().GetLeavers(), is)
-}
-
-// moveBetweenBacklogs is for a crawl whose collection may change. The new collection's backlog lacks what the crawl has left unsaved.
+// moveBetweenBacklogs is for a crawl whose collection may change. The old collection then lacks the crawl's pages, and
+// the new collection's backlog lacks what the crawl has left unsaved. No watch relies on an import.
 func (s *Collections) moveBetweenBacklogs(t *Tx, c Crawl, to string) {
 	if !c.Spec.IsImport() && to != c.Record.Collection {
-		s.leaveBacklog(t, c, c.Record.Collection, c.IsSignedIn(), true)
-		s.editBacklog(t, to, c.IsSignedIn(), func(b *wire.Backlog) { DoubtBacklog(b, t.env.Now) })
+		s.doubtBacklog(t, c.Record.Collection, c.IsSignedIn())
+		s.doubtBacklog(t, to, c.IsSignedIn())
 	}
 }

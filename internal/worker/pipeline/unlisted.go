@@ -49,7 +49,7 @@ func (s *sifter) searchUnlisted(seed crawl.Entry, recent []collection.Capture) {
 	}
 	// The search cannot find all that the backlog had, such as the links that a seed's script wrote. A run without a mark is yet to be listed.
 	mark := s.backlogMark(recent)
-	if slices.ContainsFunc(unlisted, func(r unlistedRun) bool { return backlogs.MayLack(mark, r.Head.BacklogMark) }) {
+	if slices.ContainsFunc(unlisted, func(r unlistedRun) bool { return r.Head.BacklogMark != "" && r.Head.BacklogMark != mark }) {
 		s.result.Warnings = append(s.result.Warnings, string(crawl.WarnBacklogGaps))
 	}
 	q := &unlistedSearch{s, seed, s.listedDepths(), map[string]uint32{}, 0}
