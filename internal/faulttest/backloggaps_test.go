@@ -70,34 +70,33 @@ func TestARunWarnsOnceIfItsBacklogMayBeIncomplete(t *testing.T) {
 func TestLinksThatASeedsScriptWroteComeBackWhenTheRunThatSavedThemLeaves(t *testing.T) {
 	t.Parallel()
 	for _, how := range []string{"deleted", "moved"} {
-		for when, wait := range map[string]time.Duration{"at once": 0, "later": 20 * time.Minute} {
-			t.Run(how+" "+when, func(t *testing.T) {
-				inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
-					n.call("POST /v1/collections", `{"name": "other"}`, nil)
-					n.startRenderer()
-					const watch = onlyNew + `, "render": "all"`
-					o := n.open(outlet{listed: 20, articles: 20, scripted: true})
-					n.crawl(o, watch+`, "limits": {"max_pages": 14}`)
-					n.edit(func() { o.listed, o.articles = 2, 22 })
-					second := n.crawl(o, watch)
-					n.wantAskedFor(o, "/story/20", true)
-					if time.Sleep(wait); how == "deleted" {
-						n.delete(second)
-					} else {
-						n.move(second, "other")
-					}
-					time.Sleep(time.Minute)
-					if c := n.crawl(o, watch); !warnsOfBacklogGaps(c) {
-						n.Errorf("the run warns %+v", c.Warnings)
-					}
-					var breach error
-					if n.timesAsked(o, "/story/20") == 0 {
-						breach = fmt.Errorf("the run has not asked for %s", o.url("/story/20"))
-					}
-					knownbug.Shows(t, "2042", breach)
-				})
+		t.Run(how, func(t *testing.T) {
+			inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+				n.call("POST /v1/collections", `{"name": "other"}`, nil)
+				n.startRenderer()
+				const watch = onlyNew + `, "render": "all"`
+				o := n.open(outlet{listed: 20, articles: 20, scripted: true})
+				n.crawl(o, watch+`, "limits": {"max_pages": 14}`)
+				n.edit(func() { o.listed, o.articles = 2, 22 })
+				second := n.crawl(o, watch)
+				n.wantAskedFor(o, "/story/20", true)
+				time.Sleep(20 * time.Minute) // Until the leader has listed the run, the backlog still has the links.
+				if how == "deleted" {
+					n.delete(second)
+				} else {
+					n.move(second, "other")
+				}
+				time.Sleep(time.Minute)
+				if c := n.crawl(o, watch); !warnsOfBacklogGaps(c) {
+					n.Errorf("the run warns %+v", c.Warnings)
+				}
+				var breach error
+				if n.timesAsked(o, "/story/20") == 0 {
+					breach = fmt.Errorf("the run has not asked for %s", o.url("/story/20"))
+				}
+				knownbug.Shows(t, "2042", breach)
 			})
-		}
+		})
 	}
 }
 
