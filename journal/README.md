@@ -242,6 +242,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 238 | [A backlog's copies, depths and secrets](238-backlogs-copies-depths-and-secrets.md) |
 | 247 | [A change waits four seconds](247-a-change-waits-four-seconds.md) |
 | 248 | [Aliases on MinIO](248-aliases-on-minio.md) |
+| 250 | [Format 13, timed](250-format-13-timed.md) |
 
 ## Bugs
 Each bug that was known at format 8 or found since has a file in [bugs](bugs). An earlier one stands at the end of the decision that it changed. "Open" there means open at the time; the [known issues](../docs/known-issues.md) are those of today.
