@@ -33,6 +33,7 @@ func TestAStartDoesNotWaitForTheStore(t *testing.T) {
 		if start := log[slices.IndexFunc(log, func(q request) bool { return q.site == u.site })].start - u.arrival; start >= 300*ms {
 			r.breach("a crawl started after %v", start)
 		}
+		r.judgeStarts(2 * second)
 	})
 }
 
