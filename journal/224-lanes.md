@@ -68,3 +68,5 @@ A worker that cannot reach the leader keeps its lanes, as it keeps its other gra
 
 ## Tests that were replaced
 `TestAddressesThatOnlyShareAQuickConnectionTakeNoRoomAmongWidths` took 100 calls as its proof that the address was crowded. It now asks the gate, and needs 50 calls, which carry samples. Its verdict on widths is unchanged.
+
+An independent check found the replacement as strict: it asks for the premise itself, and keeps the verdict.

@@ -49,3 +49,5 @@ We guessed that its packs were all that it could leave. The first test with exte
 ## Tests that were replaced
 - `TestNoSiteHearsOfACrawlBeforeTheStoreHas` asserted the wait for the backup. `TestAStartDoesNotWaitForTheStore` and `TestACrawlThatARestoreHasLostStopsAndLeavesNothingBehind` take its place.
 - `TestAUserWhoFollowsAWarningsAdviceGetsThePage` now lets a second pass after it starts the cluster's first renderer. Workers hear of that with their next report, and in 1 run of 150 the quicker crawl had ended before.
+
+An independent check found that the first replacement had dropped the old test's `judgeStarts`, and put that back. The two tests are now as strict as the old one. The advice test's wait is on simulated time, and changes no assertion.

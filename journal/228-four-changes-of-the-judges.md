@@ -15,3 +15,11 @@ Three demands of the checks cannot be met by any system, and a fourth contradict
 - `--doctor` treats its one history as a pool, so that its forgeries of starts are still caught.
 - The p99 of starts without faults, and that of `lab/audit`, are still judged for each run. That is the stricter way.
 - The API does not show the slots that workers offer, so the audit takes the requests that sites saw open. Workers that offered slots and left them idle are caught only by the bar for CPU. No workload sets `busy_cores` yet.
+
+## An independent check
+The check read the four commits. It ran no pool of ten seeds.
+
+- **Row 25 is as was decided.** Only a crawl that no answer had is excused, and only after a submission without a definite answer. The judge does not ask that a restore took place. The old count is printed unless it is zero.
+- **The clock in a restore is as was decided.** It excuses only the two faults that restore the ledger, and at most 4 s after most coordinators have been started. The old p99 is printed.
+- **The pool is as was decided.** It refuses repeated seeds and fewer than ten, and keeps each seed's breaches of row 8. One run prints its old verdict. Nothing runs the pool by itself, so `--strict` can now pass without any verdict on this p99.
+- **The judge for busy cores is weaker than was decided.** It should divide the slots that workers *offer*, and divides those that sites saw *open*. Workers that leave offered slots idle pass if they use enough CPU. The setting also turns off the bar for busy slots. The old shares are printed. No workload sets `busy_cores`, so no verdict rests on it. **Do not cite a pass with it until workers show their offers and the audit reads them.**

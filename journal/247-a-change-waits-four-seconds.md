@@ -17,3 +17,5 @@ Row 78 can still fail under `store-slow`, since it allows a confirmed submit onl
 
 ## Tests that were replaced
 `TestAReadWaitsNoMoreThanFourSecondsForAStoreThatMakesSlowProgress` expected a 201 for a change that waited for about 6 s. It now expects the unconfirmed 503, and that a later read confirms the change. Its limit for the read is unchanged.
+
+An independent check found the replacement as strict. The 503 follows from the new limit, the earlier change must still get its 201, and the later one must not be lost.
