@@ -31,3 +31,5 @@ The first version of the test of random webs lost pages in some of its seeds, wi
 
 ## Tests that were replaced
 `TestARedirectedSeedOfALargeCrawlHasNoUnrelatedPageReadAgain` had no list. It is unchanged under another name, as the test of 2275.
+
+An independent check agrees. Only that test's name and its bug's number have changed, and the new test for lists is stricter: it allows no page to be read again.

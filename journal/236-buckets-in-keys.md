@@ -35,7 +35,7 @@ A one-site crawl loses nothing, since a host's keys have always shared 24 bits, 
 A fingerprint still has 88 bits of its own. The odds that any two of a billion URLs of one host collide are 2 in 10^9. A host's id has 54 bits within its domain, and two hosts with one id only share a queue.
 
 ## What to watch
-- The window goes round the ring of hosts' ids, so a domain's subdomains now come in together. A domain with more subdomains than the window has places can fill the window, until they are served or postponed. No run had such a domain among others.
+- The window goes round the ring of hosts' ids, so a domain's subdomains now come in together. A domain with more subdomains than the window has places can fill the window, until they are served or postponed. An independent check has shown this ([2375](bugs/2375-subdomains-come-in-one-stretch.md)).
 - The tree of [kept links](234-links-out-of-scope-are-kept.md) is ordered by labels, and not by buckets.
 - A key of the scope can cover several buckets, as a seed `http://gov.uk/` does under the kind `domain`. A divided crawl must give such a key to every part.
 - Limits for a domain go by the present list. Where that list has dropped a suffix, one such domain spans several buckets.
