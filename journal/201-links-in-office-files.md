@@ -12,7 +12,7 @@ A page that only an EPUB or an Office file linked to was not found, and nothing 
 
 A header need not state its member's size. The next header is then found by its four bytes of magic. A picture has those bytes by chance once in 4 GiB, and the worst result is a needless warning.
 
-No format is parsed as XML. One rule serves all: an `href`, `src` or external `Target` that leaves the file is a link, and so is the target of a `HYPERLINK`. Word spreads such a field over several elements, which are joined first. The older files of Word, Excel and PowerPoint are searched for URLs in UTF-16, and RTF for its fields.
+No format is parsed as XML. One rule serves all: an `href`, `src` or external `Target` that leaves the file is a link, and so is the target of a `HYPERLINK`. Word spreads such a field over several elements, which are joined first. The older files of Word, Excel and PowerPoint are searched for URLs in UTF-16 and in Excel's formulas, and RTF for its fields.
 
 ## The bound
 Only members with text are unpacked, up to 128 MiB in all. Each member counts as 1 KiB more, each tag as 8 bytes more, and a tag that is matched counts five times. Beyond that the crawl warns `search_cut_short`. So a very large spreadsheet can warn although it has no link.

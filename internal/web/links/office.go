@@ -75,8 +75,9 @@ func (f *Finder) findInOfficeFile() {
 			}
 		}
 	})
-	if isCompound { // A file of today's Office is wrapped in the older format if it has a password.
-		f.readOfficeFile(func(file *officeFile) {
+	if isCompound {
+		f.readOfficeFile((*officeFile).searchNarrowFormulas)
+		f.readOfficeFile(func(file *officeFile) { // A file of today's Office is wrapped in the older format if it has a password.
 			f.summary.CutShort = file.seek(inUTF16("EncryptedPackage")) || f.summary.CutShort
 		})
 	}
@@ -98,7 +99,8 @@ func inUTF16(text string) string { return strings.Join(strings.Split(text, ""), 
 type officeFile struct {
 	finder *Finder
 	in     *bufio.Reader
-	room   int64 // for further unzipped text
+	room   int64   // for further unzipped text
+	before [3]byte // the last bytes that seek has passed, or zeros
 
 	inflater io.ReadCloser
 	tags     *bufio.Reader // of the present member
@@ -124,7 +126,11 @@ func (o *officeFile) seek(mark string) bool {
 	if o.room -= markBytes; o.room <= 0 {
 		return false
 	}
+	o.before = [3]byte{}
 	for passed := o.upTo(mark); len(passed) > 0 && o.finder.proceed(len(passed)); passed = o.upTo(mark) {
+		for _, b := range passed[max(0, len(passed)-len(o.before)):] {
+			o.before = [3]byte{o.before[1], o.before[2], b}
+		}
 		o.skip(len(passed))
 	}
 	return o.in.Buffered() > 0 && o.finder.proceed(len(mark))
@@ -134,12 +140,39 @@ func (o *officeFile) seek(mark string) bool {
 func (o *officeFile) searchCompound() {
 	for mark := inUTF16("http"); o.seek(mark); {
 		wide, _ := o.in.Peek(maxRefBytes)
+		if size := o.formulaText(2); size > 0 {
+			wide = wide[:min(size, len(wide))]
+		}
 		var url []byte
 		for ; len(wide) > 1 && wide[1] < 0x20 && (wide[1] > 0 || wide[0] > ' ' && wide[0] != '"'); wide = wide[2:] {
 			url = append(url, string(rune(binary.LittleEndian.Uint16(wide)))...)
 			o.skip(2)
 		}
 		if o.room -= costOfMatching * int64(len(url)); isURLList(url) {
+			o.finder.report(url, crawl.HopLink)
+		}
+	}
+}
+
+// formulaText returns the size of the text at which seek has stopped, if that is a text in a formula of Excel whose characters
+// have this many bytes. Otherwise it returns 0. Such a text follows its token, its length and a flag for UTF-16, and nothing marks its end.
+func (o *officeFile) formulaText(width int) int {
+	const token = 0x17 // PtgStr in [MS-XLS]
+	if o.before[0] != token || int(o.before[2]) != width-1 {
+		return 0
+	}
+	return int(o.before[1]) * width
+}
+
+// searchNarrowFormulas finds the URLs in formulas such as HYPERLINK, which Excel stores in Latin-1 where it can.
+func (o *officeFile) searchNarrowFormulas() {
+	for o.seek("http") {
+		text, _ := o.in.Peek(o.formulaText(1))
+		var url []byte
+		for _, char := range text {
+			url = utf8.AppendRune(url, rune(char))
+		}
+		if o.skip(max(1, len(text))); isURLList(url) {
 			o.finder.report(url, crawl.HopLink)
 		}
 	}

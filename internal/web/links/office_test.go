@@ -57,6 +57,9 @@ func officeCases(method uint16) []officeCase {
 		{"7", "application/zip", zipOf(method, "mimetype", "x", "content.xml", `<text:a xlink:href="http://a.test/1"/><text:a xlink:href="../b.odt"/><draw:image xlink:href="Pictures/1.png"/>`), "L/1 L/d/b.odt"},
 		{"site.zip", "application/zip", zipOf(method, "index.html", `<a href="http://a.test/no">`), ""},
 		{"m.doc", "", []byte(compoundMagic + "\x00" + inUTF16("http://a.test/1") + "\x00\x00" + inUTF16(`httpd HYPERLINK "http://a.test/2"`)), "L/1 L/2"},
+		{"s.xls", "", []byte(compoundMagic + "\x17\x0f\x00http://a.test/1B\x01g\x01" + "\x17\x10\x00http://a.test/2\xe9\x17\x06\x00ReportB\x02g\x01" +
+			"\x17\x10\x01" + inUTF16("http://a.test/3") + "\x36\x04\x17\x06\x00ReportB\x02g\x01" + "\x17\x00\x00http://a.test/a-cell-2"), "L/3%D0%B6 L/1 L/2%C3%A9"},
+		{"s.ods", "", zipOf(method, "mimetype", "x", "content.xml", `<table:table-cell table:formula="of:=HYPERLINK(&quot;http://a.test/1&quot;;[.A1])">`), "L/1"},
 		{"m", "text/rtf", []byte(`{\rtf1{\field{\*\fldinst{HYPERLINK "http://a.test/1"}}{\fldrslt x}}{\*\fldinst HYPERLINK http://a.test/2}}`), "L/1 L/2"},
 	}
 }
