@@ -1,0 +1,14 @@
+# 2402. A counter is sent after three reads that differ only in a digest
+
+Status: open
+Still wrong: If a page reads with three POSTs that differ only in a digest, a fourth POST with another digest is sent, even if it only counts a view.
+
+**Found by** an independent check.
+
+**Cause.** Three different words in one place make that place [a cursor's](../244-which-calls-are-batches.md), and further calls then go without their test.
+
+**Partly new.** Format 12 sent the counter if the page made all four calls at once. It did not if the page made them in turn.
+
+**Fix.** None was attempted. Testing every such call would cost a list with a cursor one load for each batch.
+
+**Test.** `TestACounterIsNotSentAfterThreeReadsThatDifferInADigest` in `internal/renderer/browser` is expected to fail.
