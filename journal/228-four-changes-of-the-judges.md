@@ -22,4 +22,4 @@ The check read the four commits. It ran no pool of ten seeds.
 - **Row 25 is as was decided.** Only a crawl that no answer had is excused, and only after a submission without a definite answer. The judge does not ask that a restore took place. The old count is printed unless it is zero.
 - **The clock in a restore is as was decided.** It excuses only the two faults that restore the ledger, and at most 4 s after most coordinators have been started. The old p99 is printed.
 - **The pool is as was decided.** It refuses repeated seeds and fewer than ten, and keeps each seed's breaches of row 8. One run prints its old verdict. Nothing runs the pool by itself, so `--strict` can now pass without any verdict on this p99.
-- **The judge for busy cores is weaker than was decided.** It should divide the slots that workers *offer*, and divides those that sites saw *open*. Workers that leave offered slots idle pass if they use enough CPU. The setting also turns off the bar for busy slots. The old shares are printed. No workload sets `busy_cores`, so no verdict rests on it. **Do not cite a pass with it until workers show their offers and the audit reads them.**
+- **The judge for busy cores is weaker than was decided.** It should divide the slots that workers *offer*, and divides those that sites saw *open*. Workers that leave offered slots idle pass if they use enough CPU. The setting also turns off the bar for busy slots. The old shares are printed. No workload sets `busy_cores`, so no verdict rests on it. **So that judge was taken out again,** and is [a patch](experiments/228-busy-cores-judge.patch). It can return once workers show their offers and the audit reads them.

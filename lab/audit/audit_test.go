@@ -469,27 +469,3 @@ func BenchmarkJudge(b *testing.B) {
 		}
 	}
 }
-
-func TestOnBusyCoresPartsOfTheOfferAndTheCPUAreJudged(t *testing.T) {
-	for name, c := range map[string]struct {
-		slots  [2]int
-		cores  float64
-		passes bool
-	}{
-		"in proportion":     {[2]int{1, 3}, 0.25, true},
-		"out of proportion": {[2]int{2, 2}, 0.25, false},
-		"idle workers":      {[2]int{1, 3}, 0.1, false},
-	} {
-		m := newModel(16, 6*time.Minute)
-		m.Workload.Judge = workload.Judge{Share5m: 0.9, BusyCores: 0.2}
-		m.Usage.Processes = []record.Process{{Role: record.Worker, CPU: time.Duration(c.cores * float64(m.End))}}
-		for i, weight := range []int{1, 3} {
-			m.submit(workload.Crawl{Site: web.Site{Name: []string{"light", "heavy"}[i], LatencyMS: 100}, Terms: workload.Terms{Connections: 16, Weight: weight}, IgnoreRobots: true, Background: true})
-			var page int64
-			m.occupy(c.slots[i], 0, m.End+time.Second, &page)
-		}
-		if report := Judge(&m.Run); report.Passed() != c.passes || report.Share5m.Least > 0.3 {
-			t.Errorf("%s:\n%v", name, report)
-		}
-	}
-}

@@ -232,14 +232,7 @@ func (a *auditor) applyBars(r *Report) {
 			}
 		}
 	}
-	if b := r.OnBusyCores; b != nil {
-		a.open(Shares)
-		hold(Shares, "its part of the offered slots in 5 minutes", b.Share5m, bars.Share5m)
-		hold(Shares, "its part of the offered slots in 30 seconds", b.Share30s, bars.Share30s)
-		if b.Cores < bars.BusyCores {
-			a.breach(Shares, "the workers used %.2f cores, not %.2f", b.Cores, bars.BusyCores)
-		}
-	} else if bars.Share5m+bars.Share30s+bars.Busy > 0 {
+	if bars.Share5m+bars.Share30s+bars.Busy > 0 {
 		a.open(Shares)
 		hold(Shares, "its share in 5 minutes", r.Share5m, bars.Share5m)
 		hold(Shares, "its share in 30 seconds", r.Share30s, bars.Share30s)

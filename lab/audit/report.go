@@ -37,12 +37,11 @@ type Report struct {
 	Attacks  []Attack            `json:"attacks,omitempty"`
 	Trouble  map[string]*Trouble `json:"trouble"` // by group
 
-	Share5m     Worst        `json:"share_5m"`
-	Share30s    Worst        `json:"share_30s"`
-	Turns       Worst        `json:"turns"`
-	Busy        float64      `json:"busy"` // the fraction of usable slots in use
-	Slots       SlotUse      `json:"slots"`
-	OnBusyCores *OnBusyCores `json:"on_busy_cores,omitempty"`
+	Share5m  Worst   `json:"share_5m"`
+	Share30s Worst   `json:"share_30s"`
+	Turns    Worst   `json:"turns"`
+	Busy     float64 `json:"busy"` // the fraction of usable slots in use
+	Slots    SlotUse `json:"slots"`
 
 	// In a standstill no site has a request open. Shares are judged with those; the
 	// figure without them only tells an outage from an unfair division.
@@ -52,13 +51,6 @@ type Report struct {
 	Calls    map[string]*Calls `json:"calls"`
 	Cost     Cost              `json:"cost"`
 	Frontier *Frontier         `json:"frontier,omitempty"`
-}
-
-// OnBusyCores has the figures that are judged in place of the shares of all slots, if other programs take the workers' cores.
-type OnBusyCores struct {
-	Share5m  Worst   `json:"share_5m"` // of the slots that the workers offered
-	Share30s Worst   `json:"share_30s"`
-	Cores    float64 `json:"cores"` // that the workers used
 }
 
 // A Check is one promise, and how often it was broken.
@@ -264,11 +256,6 @@ func (r *Report) String() string {
 		p.worst(fmt.Sprintf("  less %.0f s standstill", r.StandstillSeconds), r.Share5mRunning)
 	}
 	p.worst("share in 30 seconds", r.Share30s)
-	if b := r.OnBusyCores; b != nil {
-		p.worst("of the offer, 5 minutes", b.Share5m)
-		p.worst("of the offer, 30 seconds", b.Share30s)
-		p.row("workers' CPU", "%.2f cores", b.Cores)
-	}
 	p.worst("turns at shared hosts", r.Turns)
 	if r.Busy > 0 {
 		p.row("usable slots busy", "%.1f%%", 100*r.Busy)

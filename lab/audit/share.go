@@ -325,6 +325,7 @@ func (a *auditor) measureShares(r *Report) {
 		a.excess[n] -= a.slotsAt(timeOf(n) + tick/2)
 	}
 	r.StandstillSeconds = timeOf(len(standstill)).Seconds()
+	always := func(time.Duration, float64) bool { return true }
 	for _, s := range a.stories {
 		if s.modelled() && !s.isAttacker() {
 			s.slideWindow(longWindow, s.usage.owed, &r.Share5m, always)
@@ -332,44 +333,6 @@ func (a *auditor) measureShares(r *Report) {
 			s.slideWindow(longWindow, s.usage.owedOutside(standstill), &r.Share5mRunning, always)
 		}
 	}
-	if a.Workload.Judge.BusyCores > 0 {
-		r.OnBusyCores = a.measurePartsOfOffer(attacks)
-	}
-}
-
-func always(time.Duration, float64) bool { return true }
-
-// measurePartsOfOffer measures shares again, of the slots that the workers offered. The sites see those as the requests that were open.
-// Workers could flatter this by offering little, so their CPU is judged too.
-func (a *auditor) measurePartsOfOffer(attacks map[int][]claim) *OnBusyCores {
-	b, offered, owed := new(OnBusyCores), a.delivered(), map[*story][]float32{}
-	for _, s := range a.stories {
-		owed[s] = make([]float32, len(s.usage.owed))
-	}
-	eachTick(a.stories, func(n int, claims []claim) {
-		if n >= len(offered) {
-			return
-		}
-		claims = append(claims, attacks[n]...)
-		a.divide(claims, offered[n])
-		for _, c := range claims {
-			if c.story != nil {
-				owed[c.story][c.i] = float32(c.part)
-			}
-		}
-	})
-	for _, s := range a.stories {
-		if s.modelled() && !s.isAttacker() {
-			s.slideWindow(longWindow, owed[s], &b.Share5m, always)
-			s.slideWindow(shortWindow, owed[s], &b.Share30s, s.judgedBriefly())
-		}
-	}
-	for _, p := range a.Usage.Processes {
-		if p.Role == record.Worker {
-			b.Cores += p.CPU.Seconds() / a.End.Seconds()
-		}
-	}
-	return b
 }
 
 // owedOutside is what the crawl was owed if nothing was in the given ticks.

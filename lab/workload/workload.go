@@ -342,10 +342,6 @@ type Judge struct {
 	Fenced         bool    `yaml:"fenced"`           // a frozen worker was in fact replaced, so that fencing was put to the test
 	Collected      bool    `yaml:"collected"`        // garbage was in fact deleted from the store after the first fault
 
-	// BusyCores, unless zero, says that other programs take the workers' cores. Shares are then parts of the slots
-	// that the workers kept open, and the workers together must use at least so many cores, in the mean.
-	BusyCores float64 `yaml:"busy_cores"`
-
 	// AllStart is the time from its submission within which every crawl of the warm-up must have made a request, also those in the background.
 	AllStart time.Duration `yaml:"all_start"`
 	// Recovery is the time within which 99 in 100 of the crawls whose holders a fault hit must save a page again.
