@@ -21,8 +21,13 @@ About thirty places read a crawl's entries. Teaching each a new kind would have 
 
 All 13 pages of the lab's application, as it is built today, now have their own text, and the same text in three runs.
 
+## Blocks on a script's data
+At first a block on only the data left its words searchable ([2314](bugs/2314-blocked-data-stays-searchable.md)). Now the record lists its *sources*: the URLs that the page loaded, but for pictures, media, fonts and styles. A segment has them in rows of their own, which a search reads once for each list of blocks, and never if there is no block. What that costs in a large segment has not been measured.
+
+The copies of a version unite their sources. Making the sources a part of the version's hash would have given one text a new hit for each URL with a time in it. Hiding all such texts while any block exists would have been simpler, but one block would empty the search of every application.
+
 ## What it does not do
-- A block on only the data that a script fetched does not hide the words. The page must be blocked.
+- Nobody knows which response gave which line. So a block on a script that all pages load hides all pages with such text from searches.
 - An import of such a WARC passes over the records, since their offsets name another archive.
 - `keep_days` compares sources, so it can take a page whose built text no later run has. Keeping such a page would keep all embeds of its run.
 - Under `render: auto`, a page that is passed over has no such text. So two runs can differ in a page's text only because one of them ran it.

@@ -10,7 +10,6 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/coordinator/indexing"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func TestWhatScriptsBuiltIsSearchedButIsNoCapture(t *testing.T) {
@@ -86,11 +85,29 @@ func TestABlockOnAScriptsDataHidesItsWords(t *testing.T) {
 		n.restart("r0")
 		o := n.open(outlet{scripted: true, special: map[string][2]string{"/data/": {"application/json", "levee"}}})
 		n.crawl(o, `"render": "all"`)
-		n.call("POST /v1/blocks", fmt.Sprintf(`{"url": %q}`, o.url("/data/")), nil)
-		var breach error
-		if found := n.findIndexed("/library/news/search?q=levee"); found.Total > 0 {
-			breach = fmt.Errorf("the public finds %q", found.Hits[0].Snippet)
+		check := func(when string) {
+			for _, c := range []struct {
+				path, dates string
+				want        int
+			}{{"/data/", "", 0}, {"/unrelated", "", 1}, {"/app.js", "", 0}, {"/data/", `, "from": "1999-01-01T00:00:00Z"`, 0}} {
+				var block struct{ ID string }
+				n.call("POST /v1/blocks", fmt.Sprintf(`{"url": %q%s}`, o.url(c.path), c.dates), &block)
+				for _, search := range []string{"/library/news/search?q=levee", searchNews + "levee"} {
+					if found := n.findIndexed(search); found.Total != c.want || len(found.Hits) != c.want {
+						t.Errorf("%s, with the block %+v, %s finds %+v", when, c, search, found)
+					}
+				}
+				n.call("DELETE /v1/blocks/"+block.ID, "", nil)
+				if found := n.findIndexed(searchNews + "levee"); found.Total != 1 {
+					t.Errorf("%s, once the block %+v is lifted: %+v", when, c, found)
+				}
+			}
 		}
-		knownbug.Shows(n.T, "2314", breach)
+		check("at first")
+		for range 12 {
+			n.crawl(o, `"render": "all"`)
+		}
+		time.Sleep(time.Hour)
+		check("after merges")
 	})
 }

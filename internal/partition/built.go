@@ -20,6 +20,6 @@ func (p *renderedCrawl) saveBuilt(page *wire.RenderPage, text *wire.BuiltText) {
 	_, route := crawl.SplitRoute(rendering.Address(page))
 	from := capture.Provenance{Entry: rendering.Document(page), Lease: p.lease, SignedIn: p.terms.SignedIn}
 	// A bytes.Buffer does not fail.
-	entry, _ := capture.Built(&record, from, text.Page, route, built.Text{Title: text.Title, Lines: text.Lines}, time.UnixMilli(text.UnixMs).UTC())
+	entry, _ := capture.Built(&record, from, text.Page, route, built.Text{Title: text.Title, Lines: text.Lines, Sources: built.Sources(text.Sources)}, time.UnixMilli(text.UnixMs).UTC())
 	p.tally.addOwnRecord(record.Bytes(), entry.Append(nil))
 }

@@ -2,17 +2,23 @@ package renderer
 
 import (
 	"context"
+	"io"
+	"maps"
+	"regexp"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/archive/built"
+	"github.com/harborlight/fairshare/internal/renderer/browser"
 	"github.com/harborlight/fairshare/internal/web/pagetext"
 	"github.com/harborlight/fairshare/internal/web/signin"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // noteBuilt puts into the reply the lines that a page has shown and its source lacks, unless the source is another crawl's.
-func (j *task) noteBuilt(ctx context.Context, name string, document record, shown built.Text, session *signin.Session) error {
+func (j *task) noteBuilt(ctx context.Context, name string, document record, result browser.Result, watched *watchedArchive, session *signin.Session) error {
+	shown := result.Text
 	if shown.Lines == "" {
 		return nil
 	}
@@ -27,6 +33,55 @@ func (j *task) noteBuilt(ctx context.Context, name string, document record, show
 	hide := func(text string) string { return strings.ToValidUTF8(session.HideInText(text), "") }
 	if lines := built.Beyond(pagetext.Of(source), shown.Lines, built.MaxBytes); lines != "" {
 		j.Built = &wire.BuiltText{Page: c.Offset, Title: hide(shown.Title), Lines: hide(lines), UnixMs: time.Now().UnixMilli()}
+		j.Built.Sources = string(j.sourcesOf(ctx, watched.opened(), result.Needed, session))
 	}
 	return nil
+}
+
+// wordless matches the types of pictures, sounds, films, fonts and styles.
+var wordless = regexp.MustCompile(`(?i)^(image/|audio/|video/|font/|application/(x-)?font|text/css)`)
+
+// sourcesOf returns the URLs from which a page's scripts may have taken words, apart from the page's own.
+// Whatever the scripts needed counts, of any type. What they needed and nobody opened has come from the window's cache.
+func (j *task) sourcesOf(ctx context.Context, opened map[string]bool, needed []string, session *signin.Session) built.Sources {
+	var urls []string
+	add := func(name string) {
+		if url, _, _ := strings.Cut(name, " "); url != j.from.URL {
+			urls = append(urls, session.Hide(url))
+		}
+	}
+	for _, name := range needed {
+		if got, wasOpened := opened[name]; got || !wasOpened {
+			add(name)
+		}
+	}
+	for name, got := range opened {
+		if got {
+			if c, err := j.archive.find(ctx, name); err != nil || !wordless.MatchString(c.MIME) {
+				add(name)
+			}
+		}
+	}
+	return built.SourcesOf(urls)
+}
+
+// A watchedArchive notes each name that the browser has opened, and whether the browser ever got a response for it.
+type watchedArchive struct {
+	browser.Archive
+	mu  sync.Mutex
+	got map[string]bool
+}
+
+func (a *watchedArchive) Open(ctx context.Context, name string) (io.ReadCloser, error) {
+	response, err := a.Archive.Open(ctx, name)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.got[name] = a.got[name] || err == nil
+	return response, err
+}
+
+func (a *watchedArchive) opened() map[string]bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return maps.Clone(a.got)
 }

@@ -1,8 +1,10 @@
 package renderer_test
 
 import (
+	"compress/gzip"
 	"encoding/json"
 	"fmt"
+	"io"
 	"maps"
 	"net/http"
 	"strings"
@@ -58,4 +60,41 @@ func TestAPagesTextHasWhatItsScriptsBuiltButNoOtherPagesWordsAndNoSecret(t *test
 		t.Errorf("the texts are %q", texts)
 	}
 	wantInNoOutput(t, web.Cluster, done, secret)
+}
+
+func TestBuiltTextNamesItsSourcesOnAnyHostButNoPictureOrStyle(t *testing.T) {
+	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
+		serve := func(kind, body string) {
+			w.Header().Set("Content-Type", kind)
+			w.Header().Set("Access-Control-Allow-Origin", "*")
+			fmt.Fprint(w, body)
+		}
+		switch r.URL.Path {
+		case "/", "/second":
+			serve("text/html", `<!DOCTYPE html><link rel=stylesheet href=/s.css><img src=/p.png><a href=/second>Next</a><div id=app></div><script src=/app.js></script>`)
+		case "/app.js":
+			serve("text/javascript", `fetch("http://b.test/data").then(r => r.text()).then(text => (app.textContent = text))`)
+		case "/data":
+			serve("text/plain", "levee")
+		case "/s.css":
+			serve("text/css", "p {}")
+		case "/p.png":
+			serve("image/png", "png")
+		}
+	})
+	request := localtest.Hasty("http://a.test/")
+	request.Render = new(crawl.RenderAll)
+	download := must(http.NewRequestWithContext(t.Context(), "GET", web.URL+"/v1/crawls/"+web.Finished(t, request).ID+"/warc", nil))
+	download.Header.Set("Authorization", "Bearer "+web.Token)
+	answer := must(http.DefaultClient.Do(download))
+	defer answer.Body.Close()
+	texts := strings.Split(string(must(io.ReadAll(must(gzip.NewReader(answer.Body))))), "text: levee\r\n")[1:]
+	if len(texts) < 2 {
+		t.Errorf("%d pages have built text", len(texts))
+	}
+	for _, rest := range texts {
+		if sources, _, _ := strings.Cut(rest, "\r\n\r\n"); sources != "source: http://a.test/app.js\r\nsource: http://b.test/data" {
+			t.Errorf("%q", sources)
+		}
+	}
 }

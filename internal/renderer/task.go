@@ -120,7 +120,8 @@ func (j *task) render(ctx context.Context, terms *partition.Terms) error {
 	if !isLast && !j.from.IsPassed() {
 		wait = func(w browser.Wait) error { return j.wait(ctx, w) }
 	}
-	result, err := j.load(ctx, pagesArchive{j.archive, j.from.URL, name}, browser.Page{
+	watched := &watchedArchive{Archive: pagesArchive{j.archive, j.from.URL, name}, got: map[string]bool{}}
+	result, err := j.load(ctx, watched, browser.Page{
 		Wait: wait, Lessons: j.archive.job.Lessons,
 		Crawl: j.archive.job.Crawl, URL: rendering.Address(j.page), Captured: document.captured, UserAgent: spec.UserAgent, ObeyNofollow: j.scope.ObeysNofollow(), Earlier: j.page.Earlier,
 		Clicks: spec.Clicks, Blank: j.page.Blank, Takes: j.inScope, From: rendering.TurnedAway(j.page), IsSeed: j.from.IsSeed(), BehindNotice: name != j.from.URL, Passive: spec.IsPassive(),
@@ -142,7 +143,7 @@ func (j *task) render(ctx context.Context, terms *partition.Terms) error {
 	if j.from.IsPassed() { // The old crawl has made its requests, and has warned of what it lacks.
 		result, j.Incomplete = browser.Result{Links: result.Links, CalledFiles: result.CalledFiles, Routes: result.Routes, Forward: result.Forward}, false
 	}
-	if err := j.noteBuilt(ctx, name, document, result.Text, terms.Session); err != nil {
+	if err := j.noteBuilt(ctx, name, document, result, watched, terms.Session); err != nil {
 		return err
 	}
 	return j.finish(ctx, result, isLast)

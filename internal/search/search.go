@@ -218,6 +218,9 @@ func (p *part) open(ctx context.Context, r Request) (err error) {
 	if p.nearBlocks, err = p.spansNearBlocks(ctx); err != nil {
 		return err
 	}
+	if p.fromBlocked, err = p.spansFromBlocked(ctx); err != nil {
+		return err
+	}
 	if p.cards, err = p.Cards(ctx); err != nil {
 		return err
 	}
@@ -249,7 +252,7 @@ func (s *source) findUnindexed(parts []*part) error {
 func (p *part) candidates(ctx context.Context, r Request, matches []words.Match) ([]candidate, error) {
 	matches = slices.DeleteFunc(matches, func(m words.Match) bool {
 		kind := p.cards.Kinds[m.Doc]
-		return kind == segment.Gone || r.typeName != "" && typeName(kind) != r.typeName || !p.site.has(m.Doc)
+		return kind == segment.Gone || r.typeName != "" && typeName(kind) != r.typeName || !p.site.has(m.Doc) || p.fromBlocked.has(m.Doc)
 	})
 	byBlocks, err := p.blockSights(ctx, matches)
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborlight/fairshare/internal/archive/built"
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/search/segment"
 	"github.com/harborlight/fairshare/internal/search/words"
@@ -54,7 +55,7 @@ type part struct {
 	sights   []words.Sight // by portion. The Viewer must be asked about each capture of a doubtful one
 	cards    *segment.Cards
 
-	site, nearBlocks spans
+	site, nearBlocks, fromBlocked spans
 }
 
 // spans are runs of a segment's versions, each from one number until just before another. They are in order, and apart.
@@ -150,7 +151,8 @@ type (
 		blocks  uint64
 		first   int
 	}
-	nearBlocksKey judgedKey
+	nearBlocksKey  judgedKey
+	fromBlockedKey judgedKey
 )
 
 // spansNearBlocks returns the versions of the hosts that have blocks.
@@ -170,8 +172,37 @@ func (p *part) spansNearBlocks(ctx context.Context) (spans, error) {
 	return near, err
 }
 
+// spansFromBlocked returns the versions whose scripts may have taken words from a URL that a block names, for whatever dates.
+func (p *part) spansFromBlocked(ctx context.Context) (spans, error) {
+	blocks := p.of.Viewer.Blocks
+	if blocks == nil {
+		return nil, nil
+	}
+	key := fromBlockedKey{segment: p.Name, blocks: blocks.id}
+	hidden, known := p.Cache.Get(key).(spans)
+	if known {
+		return hidden, nil
+	}
+	var cost time.Duration
+	if err := p.EachSources(ctx, func(version int, sources built.Sources) {
+		for url := range sources.Lines() {
+			if cost += captureCost; sources == built.AnySource || blocks.sight(url) != words.Shown {
+				hidden = append(hidden, [2]int{version, version + 1})
+				return
+			}
+		}
+	}); err != nil {
+		return nil, err
+	}
+	p.Cache.Put(key, hidden, int64(200+16*cap(hidden)))
+	return hidden, p.of.pay(ctx, cost)
+}
+
 // sightOf takes any version of a host that has blocks for doubtful, so that no blocked page bears on the order of the hits.
 func (p *part) sightOf(version int) words.Sight {
+	if p.fromBlocked.has(version) {
+		return words.Hidden
+	}
 	sight := words.Hidden
 	portions, _ := p.cards.Captures(version)
 	for i := 0; i < len(portions) && sight != words.Shown; i++ {

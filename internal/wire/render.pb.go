@@ -319,6 +319,7 @@ type BuiltText struct {
 	Title         string                 `protobuf:"bytes,2,opt,name=title,proto3" json:"title,omitempty"`
 	Lines         string                 `protobuf:"bytes,3,opt,name=lines,proto3" json:"lines,omitempty"`
 	UnixMs        int64                  `protobuf:"varint,4,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	Sources       string                 `protobuf:"bytes,5,opt,name=sources,proto3" json:"sources,omitempty"` // built.Sources
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -379,6 +380,13 @@ func (x *BuiltText) GetUnixMs() int64 {
 		return x.UnixMs
 	}
 	return 0
+}
+
+func (x *BuiltText) GetSources() string {
+	if x != nil {
+		return x.Sources
+	}
+	return ""
 }
 
 type RenderReply struct {
@@ -601,12 +609,13 @@ const file_render_proto_rawDesc = "" +
 	"\alessons\x18  \x03(\v2!.fairshare.RenderJob.LessonsEntryR\alessons\x1a:\n" +
 	"\fLessonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"d\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"~\n" +
 	"\tBuiltText\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\x03R\x04page\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12\x14\n" +
 	"\x05lines\x18\x03 \x01(\tR\x05lines\x12\x17\n" +
-	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\"\x8b\a\n" +
+	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x12\x18\n" +
+	"\asources\x18\x05 \x01(\tR\asources\"\x8b\a\n" +
 	"\vRenderReply\x12)\n" +
 	"\x04page\x18\x01 \x01(\v2\x15.fairshare.RenderPageR\x04page\x12\x18\n" +
 	"\amissing\x18\x02 \x01(\x05R\amissing\x12\x17\n" +

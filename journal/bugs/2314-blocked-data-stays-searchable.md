@@ -1,6 +1,6 @@
 # 2314. A block on a script's data does not hide the words that the script has shown
 
-Status: open
+Status: mended
 
 **Found by** an independent check of searching.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** [The record of a page's built text](../241-the-text-that-scripts-built.md) does not say which responses the text came from, and a search judges a version by its page's URL alone.
 
-**A way to mend it.** Store the names of the page's data with the text, and let a search take a version for doubtful if a block names one of them.
+**Fix.** The record and the segment keep the URLs that the page loaded, and a search hides a version if a block names one of them.
 
-**Test.** `TestABlockOnAScriptsDataHidesItsWords` in `internal/faulttest` is expected to fail.
+**Test.** `TestABlockOnAScriptsDataHidesItsWords` in `internal/faulttest`.

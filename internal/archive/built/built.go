@@ -18,9 +18,12 @@ import (
 const MaxBytes = 1 << 20
 
 // A Text has a line for each paragraph.
-type Text struct{ Title, Lines string }
+type Text struct {
+	Title, Lines string
+	Sources      Sources
+}
 
-const titleField, lineField = "title", "text"
+const titleField, lineField, sourceField = "title", "text", "source"
 
 // Block returns the block of the text's record.
 func (t Text) Block() []byte {
@@ -28,6 +31,9 @@ func (t Text) Block() []byte {
 	fields.Add(titleField, t.Title)
 	for line := range strings.SplitSeq(t.Lines, "\n") {
 		fields.Add(lineField, line)
+	}
+	for url := range t.Sources.Lines() {
+		fields.Add(sourceField, url)
 	}
 	return fields.Bytes()
 }
@@ -39,16 +45,18 @@ func Parse(record []byte) (t Text, _ error) {
 		return t, err
 	}
 	fields, err := io.ReadAll(block)
-	var lines []string
+	var lines, sources []string
 	for field := range strings.SplitSeq(string(fields), "\r\n") {
 		switch name, value, _ := strings.Cut(field, ": "); name {
 		case titleField:
 			t.Title = value
 		case lineField:
 			lines = append(lines, value)
+		case sourceField:
+			sources = append(sources, value)
 		}
 	}
-	t.Lines = strings.Join(lines, "\n")
+	t.Lines, t.Sources = strings.Join(lines, "\n"), SourcesOf(sources)
 	return t, err
 }
 
@@ -76,6 +84,7 @@ func (t *Text) Add(more Text) {
 	if t.Title == "" {
 		t.Title = more.Title
 	}
+	t.Sources = t.Sources.With(more.Sources)
 	t.Lines = Join(t.Lines, Beyond(t.Lines, more.Lines, MaxBytes-len(t.Lines)))
 }
 

@@ -57,6 +57,7 @@ func RecordLimit(kind Kind) int64 {
 type draft struct {
 	*wire.PageVersion
 	text     string
+	sources  built.Sources
 	captures []Capture
 }
 
@@ -164,7 +165,7 @@ func (k *making) heldBytes() int64 {
 // So does any job for a PDF, which may take longer than a whole portion should.
 func (k *making) begin(ctx context.Context, pages *errgroup.Group, own *neighbours, e index.Entry, kind Kind) (err error) {
 	if kind == Gone || slices.Contains(k.job.Skip, e.Offset) {
-		if k.add(e, kind, "", ""); kind != Gone {
+		if k.add(e, kind, "", "", ""); kind != Gone {
 			k.unread.Add(1)
 		}
 		return nil
@@ -236,7 +237,7 @@ func (k *making) readPage(ctx context.Context, e index.Entry, kind Kind, record 
 			e.Title = extract(record, nil, func(response io.Reader) string { return k.Title(e.URL, response) })
 		}
 		text := extract(record, original, func(response io.Reader) string { return k.Text(pausing{response, pause}) })
-		k.add(e, kind, built.Join(text, added.Lines), source)
+		k.add(e, kind, built.Join(text, added.Lines), source, added.Sources)
 	})
 	return nil
 }
@@ -261,7 +262,7 @@ func (k *making) readApart(ctx context.Context, e index.Entry, kind Kind, record
 	if e.Title = cmp.Or(added.Title, e.Title); page.IsCut || kind == PDF && int64(max(len(record), len(original))) == RecordLimit(PDF) {
 		k.unread.Add(1)
 	}
-	k.Compute(func(func()) { k.add(e, kind, built.Join(text, added.Lines), source) })
+	k.Compute(func(func()) { k.add(e, kind, built.Join(text, added.Lines), source, added.Sources) })
 	return nil
 }
 
@@ -298,7 +299,7 @@ func (p pausing) Read(data []byte) (int, error) {
 }
 
 // add notes a capture. The source is the crawl that has its original, if it is an imported revisit.
-func (k *making) add(e index.Entry, kind Kind, text, source string) {
+func (k *making) add(e index.Entry, kind Kind, text, source string, builtFrom built.Sources) {
 	referent, _, _ := e.Referent()
 	isOdd := weburl.Userinfo(e.URL) != "" || source != "" && referent != e.URL
 	if kind == Gone {
@@ -316,7 +317,8 @@ func (k *making) add(e index.Entry, kind Kind, text, source string) {
 		k.drafts[key] = &draft{PageVersion: v, text: text}
 		k.held += textWeight * int64(len(text))
 	}
-	k.held += captureBytes + 4*int64(len(e.URL))
+	k.drafts[key].sources = k.drafts[key].sources.With(builtFrom)
+	k.held += int64(len(builtFrom)) + captureBytes + 4*int64(len(e.URL))
 	// An entry keeps only what decides whether it is shown, and how it is linked.
 	e.URL, e.Title, e.Via, e.Detail, e.Cookie, e.Routes, e.DurationMS, e.Seed, e.Token = "", "", "", "", "", "", 0, 0, 0
 	k.drafts[key].captures = append(k.drafts[key].captures, Capture{e, k.numberLocked(source, isOdd)})
@@ -337,7 +339,7 @@ func (k *making) numberLocked(source string, isOdd bool) int {
 }
 
 func (k *making) contents() contents {
-	var keys, versions, captures, texts, places []index.Row
+	var keys, versions, captures, texts, places, sources []index.Row
 	words := k.words() // It may leave some drafts out.
 	k.briefly(func() {
 		for number, key := range slices.Sorted(maps.Keys(k.drafts)) {
@@ -345,6 +347,9 @@ func (k *making) contents() contents {
 			keys = append(keys, index.Row{Key: key, Value: numbered(number, "")})
 			versions = append(versions, index.Row{Key: index.NumberKey(versionRows, int64(number)), Value: encode(d.PageVersion)})
 			texts = append(texts, index.Row{Key: index.NumberKey(textRows, int64(number)), Value: d.text})
+			if d.sources != "" {
+				sources = append(sources, index.Row{Key: index.NumberKey(sourceRows, int64(number)), Value: string(d.sources)})
+			}
 			for _, c := range d.captures {
 				captures = append(captures, index.Row{Key: captureKey(number, k.job.Portion.Crawl, &c.Entry), Value: numbered(c.Portion, string(c.Append(nil)))})
 				places = append(places, index.Row{Key: placeKey(k.job.Portion.Crawl, &c.Entry), Value: numbered(c.Portion, numbered(number, ""))})
@@ -357,7 +362,7 @@ func (k *making) contents() contents {
 	return contents{
 		portions: k.portions, keys: index.From(keys, keyRows), versions: index.From(versions, versionRows),
 		captures: index.From(captures, captureRows), texts: index.From(texts, textRows), places: index.From(places, placeRows),
-		words: words,
+		sources: index.From(sources, sourceRows), words: words,
 	}
 }
 

@@ -53,6 +53,7 @@ func (m Maker) merge(ctx context.Context, job *wire.SearchJob) (*wire.Segment, e
 	}))
 	c.versions, c.texts = each(versionRows, (*input).once), each(textRows, (*input).once)
 	c.captures, c.places = distinct(each(captureRows, (*input).capture)), distinct(each(placeRows, (*input).place))
+	c.sources = unitedSources(each(sourceRows, (*input).sources))
 	c.words = mergedWords(ctx, inputs)
 	return m.write(ctx, job, c)
 }

@@ -40,6 +40,7 @@ const (
 	cardRows    = "E" // + the number of the first version that it has: see cards.go
 	textRows    = "F" // + the version's number
 	placeRows   = "G" // + a capture's crawl, offset and time. The value is the numbers of its portion and its version
+	sourceRows  = "H" // + the version's number, if scripts have added to its text. The value is its built.Sources
 )
 
 // numberedBytes is the length of an index.NumberKey.

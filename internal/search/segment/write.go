@@ -52,9 +52,9 @@ func (m Maker) briefly(work func()) { m.Compute(func(func()) { work() }) }
 
 // contents are the rows of a segment, apart from its cards. Each kind is read once, in the order of the fields.
 type contents struct {
-	portions                                []*wire.Portion
-	keys, versions, captures, texts, places index.Rows
-	words                                   []index.Rows
+	portions                                         []*wire.Portion
+	keys, versions, captures, texts, places, sources index.Rows
+	words                                            []index.Rows
 }
 
 func (m Maker) write(ctx context.Context, job *wire.SearchJob, c contents) (*wire.Segment, error) {
@@ -73,7 +73,7 @@ func (m Maker) write(ctx context.Context, job *wire.SearchJob, c contents) (*wir
 		return row, true
 	})
 	objects := &countingStore{Store: m.Store}
-	sources := append([]index.Rows{index.From(portions, portionRows), c.keys, versions, captures, cards.rows, c.texts, c.places}, c.words...)
+	sources := append([]index.Rows{index.From(portions, portionRows), c.keys, versions, captures, cards.rows, c.texts, c.places, c.sources}, c.words...)
 	root, err := index.NewWriter(ctx, objects, job.Name, m.briefly).Write(sources...)
 	if err != nil {
 		return nil, err
