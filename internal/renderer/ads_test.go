@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 const advertisedPages = 24
@@ -85,4 +86,34 @@ func TestASiteThatIsOnTheListIsArchivedLikeAnyOther(t *testing.T) {
 	if got := web.take("GET"); countWith(got, "ad.doubleclick.net/news/") != advertisedPages-1 || countWith(got, "/call?") != 2*advertisedPages {
 		t.Errorf("it asked for %q", got)
 	}
+}
+
+func TestABannerInAFramesFrameIsSampled(t *testing.T) {
+	const pages = 8
+	web := newScriptedWebAt(t, "*", func(w http.ResponseWriter, r *http.Request) {
+		switch path := r.URL.Path; {
+		case path == "/":
+			for page := range pages {
+				fmt.Fprintf(w, `<a href="/news/%d">more</a>`, page)
+			}
+		case strings.HasPrefix(path, "/news/"):
+			fmt.Fprintf(w, `<!DOCTYPE html><img src="//ib.adnxs.com/top?%s"><iframe src="/outer%[1]s"></iframe>`, path)
+		case strings.HasPrefix(path, "/outer/"):
+			fmt.Fprintf(w, `<!DOCTYPE html><img src="//ib.adnxs.com/framed?%s"><iframe src="/inner%[1]s"></iframe>`, path)
+		case strings.HasPrefix(path, "/inner/"):
+			fmt.Fprintf(w, `<!DOCTYPE html><img src="//ib.adnxs.com/nested?%s">`, path)
+		}
+	})
+	request := localtest.Hasty("http://a.test/")
+	request.Render = new(crawl.RenderOff)
+	web.Finished(t, request)
+	got := web.take("GET")
+	if countWith(got, "/top?") != 3 || countWith(got, "/framed?") != 3 || countWith(got, "/nested?") < 3 {
+		t.Fatalf("it asked for %q", got)
+	}
+	var breach error
+	if nested := countWith(got, "/nested?"); nested > 3 {
+		breach = fmt.Errorf("it fetched the innermost banners of %d pages", nested)
+	}
+	knownbug.Shows(t, "2385", breach)
 }
