@@ -20,3 +20,5 @@ What is left is [a limit](../docs/limits.md#pages-that-look-alike). The scanner 
 
 ## Tests that were replaced
 `TestALookAlikeThatLoadsMoreThanTheSamplesHasItsFilesOrAWarning` was expected to fail. Its odd page differed in nothing but its address, which is the limit. `TestALookAlikeThatGivesItsScriptsSomethingElseIsRendered` has seven kinds of page that differ, in a real browser, and wants their files without a warning.
+
+An independent check read the new test and repeated it. It wants exactly the odd page's file, no warning, and half of the pages passed over, so it is strict.

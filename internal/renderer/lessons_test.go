@@ -83,3 +83,18 @@ func TestCommentsBehindAButtonAreFetchedAlthoughTheFirstPagesHaveNone(t *testing
 		}
 	}
 }
+
+func TestALinkThatAllPagesShareLoadsEachPagesOwnData(t *testing.T) {
+	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
+		servePages(w, r, func(page int) string {
+			return fmt.Sprintf(`<a id=c href="/comments">Comments</a><script>
+				c.onclick = async (e) => (e.preventDefault(), history.pushState(0, "", c.href), document.body.append(await (await fetch(c.href + "?post=" + %d)).text()))</script>`, page)
+		})
+	})
+	request := localtest.Hasty("http://a.test/")
+	request.Render = new(crawl.RenderAll)
+	web.Finished(t, request)
+	if got := web.take("GET a.test/comments?post="); len(got) != learntPages {
+		t.Errorf("of %d pages' comments it fetched %q", learntPages, got)
+	}
+}

@@ -158,7 +158,7 @@ func (r *reader) press(c *control) {
 	if c.rank == rankLink { // A blank page asks for the same, whether it is loaded or a router leads to it.
 		o.fruitful = !r.page.Blank || !o.left || waits
 	}
-	if c.followed && (o.left && !waits || data != "") {
+	if c.followed && (o.left && !waits && !r.requests.hasCalled() || data != "") { // A call may be for this page's own data.
 		r.requests.notes.learn(c.routedKey(), "1")
 	}
 	c.stirred = c.stirred || isNew || r.events.Load() > events || r.url != from

@@ -113,6 +113,12 @@ func (r *requests) routerData() (name string) {
 	return name
 }
 
+// hasCalled reports whether the archive has answered a script's call during the present click.
+func (r *requests) hasCalled() (has bool) {
+	r.locked(func() { has = len(r.gotten) > 0 })
+	return has
+}
+
 // useful counts what the page has asked for, and has got or will get.
 func (r *requests) useful() (n int) {
 	r.mu.Lock()
