@@ -81,6 +81,7 @@ func TestAProbeTellsAStoreThatKeepsItWaitingFromOneThatIsOutOfReach(t *testing.T
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
 	swamped := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }))
 	defer swamped.Close()
+	swamped.Config.SetKeepAlivesEnabled(false) // On a kept connection that has just been closed, a probe fails without dialling.
 	objects, err := store.Open(t.Context(), "s3://archive?endpoint="+swamped.URL)
 	if err != nil {
 		t.Fatal(err)
