@@ -12,7 +12,7 @@ import (
 )
 
 // decided is the state of the formats when someone last asked whether wire.Format must rise.
-const decided = "format 13, 8cca01a7145d6e71"
+const decided = "format 14, 8cca01a7145d6e71"
 
 func TestWhoeverChangesAFormatHasDecidedOnItsNumber(t *testing.T) {
 	files, err := filepath.Glob("../wire/*.proto")
