@@ -12,32 +12,39 @@ import (
 	"testing"
 )
 
-// TestContractOfUpgrading has each earlier release leave crawls in every state, and this program carry them on.
+// TestContractOfUpgrading has each earlier release store one thing of every kind, and this program open it.
+func TestContractOfUpgrading(t *testing.T) { upgradeEachRelease(t, allThatIsStoredOpens) }
+
+func TestContractOfUpgradingAfterAStop(t *testing.T) {
+	upgradeEachRelease(t, func(in *installation, old string) { everyStateCarriesOn(in, old, syscall.SIGTERM) })
+}
+
+func TestContractOfUpgradingAfterAKill(t *testing.T) {
+	upgradeEachRelease(t, func(in *installation, old string) { everyStateCarriesOn(in, old, syscall.SIGKILL) })
+}
+
+// upgradeEachRelease checks a clause for each earlier release, on both kinds of store.
 // Without FAIRSHARE_TEST_OLD it starts from this program.
-func TestContractOfUpgrading(t *testing.T) {
+func upgradeEachRelease(t *testing.T, clause func(in *installation, old string)) {
 	t.Parallel()
 	binary, releases := program(t), earlierReleases()
 	if len(releases) == 0 {
 		releases = []string{binary}
 	}
-	for _, old := range releases {
-		t.Run("from "+filepath.Base(old), func(t *testing.T) {
-			clauses := map[string]func(*installation){}
-			onBothStores := func(name string, clause func(*installation)) {
-				clauses[name+", with a folder"] = clause
-				clauses[name+", with a bucket"] = func(in *installation) {
-					store, err := url.Parse(os.Getenv("FAIRSHARE_TEST_S3"))
-					need(in.T, err == nil && store.Host != "", "Ceph, at FAIRSHARE_TEST_S3")
-					store.Host += "-" + strings.ToLower(rand.Text()) // a bucket holds one cluster
-					in.store = store.String()
-					clause(in)
-				}
+	for pair := range slices.Chunk(releases, 2) { // four clusters at a time
+		clauses := map[string]func(*installation){}
+		for _, old := range pair {
+			from := "from " + filepath.Base(old)
+			clauses[from+", with a folder"] = func(in *installation) { clause(in, old) }
+			clauses[from+", with a bucket"] = func(in *installation) {
+				store, err := url.Parse(os.Getenv("FAIRSHARE_TEST_S3"))
+				need(in.T, err == nil && store.Host != "", "Ceph, at FAIRSHARE_TEST_S3")
+				store.Host += "-" + strings.ToLower(rand.Text()) // a bucket holds one cluster
+				in.store = store.String()
+				clause(in, old)
 			}
-			onBothStores("stopped", func(in *installation) { everyStateCarriesOn(in, old, syscall.SIGTERM) })
-			onBothStores("killed", func(in *installation) { everyStateCarriesOn(in, old, syscall.SIGKILL) })
-			onBothStores("all that is stored", func(in *installation) { allThatIsStoredOpens(in, old) })
-			together(t, func(t *testing.T) *installation { return planWithRepeats(t, binary) }, clauses)
-		})
+		}
+		together(t, func(t *testing.T) *installation { return planWithRepeats(t, binary) }, clauses)
 	}
 }
 
