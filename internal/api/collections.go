@@ -24,6 +24,7 @@ type CollectionPatch struct {
 	Title       *string        `json:"title,omitzero" maxLength:"1000"`
 	Access      *string        `json:"access,omitzero" enum:"private,unlisted,public" nullable:"false" doc:"Default private. Anyone who has the link can read the others."`
 	Search      *string        `json:"search,omitzero" enum:"auto,always,off" nullable:"false" doc:"Whether the text of its pages is indexed. The default, auto, leaves out a crawl of over ten million URLs."`
+	Watch       *Watch         `json:"watch,omitzero" doc:"Which text of its pages counts as a change. It replaces all of these settings."`
 	Metadata    crawl.Metadata `json:"metadata,omitzero" doc:"Dublin Core's elements, each a text or a list of texts. It replaces all of them."`
 	MetadataWas crawl.Metadata `json:"metadata_was,omitzero" doc:"The metadata as you read it. If it has changed since, a PATCH gets 409 and changes nothing."`
 }
@@ -35,6 +36,7 @@ type Collection struct {
 	Title     string         `json:"title"`
 	Access    string         `json:"access" enum:"private,unlisted,public"`
 	Search    string         `json:"search" enum:"auto,always,off"`
+	Watch     Watch          `json:"watch"`
 	Metadata  crawl.Metadata `json:"metadata"`
 	CreatedAt time.Time      `json:"created_at"`
 	Crawls    int64          `json:"crawls" doc:"Those that have not ended count too, but their captures are not found yet."`
