@@ -1857,6 +1857,9 @@ type LogEntry struct {
 	Held          *HeldLinks     `protobuf:"bytes,61,opt,name=held,proto3" json:"held,omitempty"`                                      // it replaces the earlier ones
 	BacklogNotes  *BacklogNotes  `protobuf:"bytes,110,opt,name=backlog_notes,json=backlogNotes,proto3" json:"backlog_notes,omitempty"` // they add to the earlier ones
 	Sweep         *Sweep         `protobuf:"bytes,70,opt,name=sweep,proto3" json:"sweep,omitempty"`                                    // replaces the earlier one; absent if nothing has changed
+	Part          *PartState     `protobuf:"bytes,260,opt,name=part,proto3" json:"part,omitempty"`                                     // in a part's log; replaces the earlier one
+	Outbox        []*Batch       `protobuf:"bytes,261,rep,name=outbox,proto3" json:"outbox,omitempty"`                                 // in a part's log; they add to the earlier ones
+	Adopted       []*AdoptedPart `protobuf:"bytes,262,rep,name=adopted,proto3" json:"adopted,omitempty"`                               // in a root's log; each replaces what its number had
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2017,6 +2020,112 @@ func (x *LogEntry) GetSweep() *Sweep {
 	return nil
 }
 
+func (x *LogEntry) GetPart() *PartState {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+func (x *LogEntry) GetOutbox() []*Batch {
+	if x != nil {
+		return x.Outbox
+	}
+	return nil
+}
+
+func (x *LogEntry) GetAdopted() []*AdoptedPart {
+	if x != nil {
+		return x.Adopted
+	}
+	return nil
+}
+
+// AdoptedPart is a part of a divided crawl, at the last of its commits that the root has adopted.
+type AdoptedPart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        int32                  `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	FirstBucket   int32                  `protobuf:"varint,2,opt,name=first_bucket,json=firstBucket,proto3" json:"first_bucket,omitempty"`
+	EndBucket     int32                  `protobuf:"varint,3,opt,name=end_bucket,json=endBucket,proto3" json:"end_bucket,omitempty"`
+	Position      *Position              `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"` // without its log
+	State         *PartState             `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
+	Granted       int64                  `protobuf:"varint,6,opt,name=granted,proto3" json:"granted,omitempty"` // under state.limit_version
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdoptedPart) Reset() {
+	*x = AdoptedPart{}
+	mi := &file_head_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdoptedPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdoptedPart) ProtoMessage() {}
+
+func (x *AdoptedPart) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdoptedPart.ProtoReflect.Descriptor instead.
+func (*AdoptedPart) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *AdoptedPart) GetNumber() int32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *AdoptedPart) GetFirstBucket() int32 {
+	if x != nil {
+		return x.FirstBucket
+	}
+	return 0
+}
+
+func (x *AdoptedPart) GetEndBucket() int32 {
+	if x != nil {
+		return x.EndBucket
+	}
+	return 0
+}
+
+func (x *AdoptedPart) GetPosition() *Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *AdoptedPart) GetState() *PartState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *AdoptedPart) GetGranted() int64 {
+	if x != nil {
+		return x.Granted
+	}
+	return 0
+}
+
 // Sweep says which saved pages must be read again because the scope has widened.
 type Sweep struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2038,7 +2147,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_head_proto_msgTypes[20]
+	mi := &file_head_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2050,7 +2159,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[20]
+	mi := &file_head_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +2172,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{20}
+	return file_head_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Sweep) GetFrom() int64 {
@@ -2146,7 +2255,7 @@ type HeldLinks struct {
 
 func (x *HeldLinks) Reset() {
 	*x = HeldLinks{}
-	mi := &file_head_proto_msgTypes[21]
+	mi := &file_head_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2158,7 +2267,7 @@ func (x *HeldLinks) String() string {
 func (*HeldLinks) ProtoMessage() {}
 
 func (x *HeldLinks) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[21]
+	mi := &file_head_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2171,7 +2280,7 @@ func (x *HeldLinks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldLinks.ProtoReflect.Descriptor instead.
 func (*HeldLinks) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{21}
+	return file_head_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HeldLinks) GetPages() []*HeldPage {
@@ -2195,7 +2304,7 @@ type HeldPage struct {
 
 func (x *HeldPage) Reset() {
 	*x = HeldPage{}
-	mi := &file_head_proto_msgTypes[22]
+	mi := &file_head_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2316,7 @@ func (x *HeldPage) String() string {
 func (*HeldPage) ProtoMessage() {}
 
 func (x *HeldPage) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[22]
+	mi := &file_head_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2329,7 @@ func (x *HeldPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldPage.ProtoReflect.Descriptor instead.
 func (*HeldPage) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{22}
+	return file_head_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HeldPage) GetUrl() string {
@@ -2282,7 +2391,7 @@ type Renders struct {
 
 func (x *Renders) Reset() {
 	*x = Renders{}
-	mi := &file_head_proto_msgTypes[23]
+	mi := &file_head_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2294,7 +2403,7 @@ func (x *Renders) String() string {
 func (*Renders) ProtoMessage() {}
 
 func (x *Renders) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[23]
+	mi := &file_head_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2307,7 +2416,7 @@ func (x *Renders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renders.ProtoReflect.Descriptor instead.
 func (*Renders) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{23}
+	return file_head_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Renders) GetPages() []*RenderPage {
@@ -2380,7 +2489,7 @@ type RenderClass struct {
 
 func (x *RenderClass) Reset() {
 	*x = RenderClass{}
-	mi := &file_head_proto_msgTypes[24]
+	mi := &file_head_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2392,7 +2501,7 @@ func (x *RenderClass) String() string {
 func (*RenderClass) ProtoMessage() {}
 
 func (x *RenderClass) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[24]
+	mi := &file_head_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2405,7 +2514,7 @@ func (x *RenderClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenderClass.ProtoReflect.Descriptor instead.
 func (*RenderClass) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{24}
+	return file_head_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RenderClass) GetKey() uint64 {
@@ -2454,7 +2563,7 @@ type SpilledPages struct {
 
 func (x *SpilledPages) Reset() {
 	*x = SpilledPages{}
-	mi := &file_head_proto_msgTypes[25]
+	mi := &file_head_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2466,7 +2575,7 @@ func (x *SpilledPages) String() string {
 func (*SpilledPages) ProtoMessage() {}
 
 func (x *SpilledPages) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[25]
+	mi := &file_head_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2479,7 +2588,7 @@ func (x *SpilledPages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpilledPages.ProtoReflect.Descriptor instead.
 func (*SpilledPages) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{25}
+	return file_head_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SpilledPages) GetRef() *Ref {
@@ -2527,7 +2636,7 @@ type RenderPage struct {
 
 func (x *RenderPage) Reset() {
 	*x = RenderPage{}
-	mi := &file_head_proto_msgTypes[26]
+	mi := &file_head_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2539,7 +2648,7 @@ func (x *RenderPage) String() string {
 func (*RenderPage) ProtoMessage() {}
 
 func (x *RenderPage) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[26]
+	mi := &file_head_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2552,7 +2661,7 @@ func (x *RenderPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenderPage.ProtoReflect.Descriptor instead.
 func (*RenderPage) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{26}
+	return file_head_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RenderPage) GetUrl() string {
@@ -2715,7 +2824,7 @@ type Redirects struct {
 
 func (x *Redirects) Reset() {
 	*x = Redirects{}
-	mi := &file_head_proto_msgTypes[27]
+	mi := &file_head_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +2836,7 @@ func (x *Redirects) String() string {
 func (*Redirects) ProtoMessage() {}
 
 func (x *Redirects) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[27]
+	mi := &file_head_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +2849,7 @@ func (x *Redirects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirects.ProtoReflect.Descriptor instead.
 func (*Redirects) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{27}
+	return file_head_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Redirects) GetAwaited() []uint64 {
@@ -2784,7 +2893,7 @@ type SiteCookies struct {
 
 func (x *SiteCookies) Reset() {
 	*x = SiteCookies{}
-	mi := &file_head_proto_msgTypes[28]
+	mi := &file_head_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2796,7 +2905,7 @@ func (x *SiteCookies) String() string {
 func (*SiteCookies) ProtoMessage() {}
 
 func (x *SiteCookies) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[28]
+	mi := &file_head_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2809,7 +2918,7 @@ func (x *SiteCookies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteCookies.ProtoReflect.Descriptor instead.
 func (*SiteCookies) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{28}
+	return file_head_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SiteCookies) GetSite() string {
@@ -2858,7 +2967,7 @@ type Cookie struct {
 
 func (x *Cookie) Reset() {
 	*x = Cookie{}
-	mi := &file_head_proto_msgTypes[29]
+	mi := &file_head_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2870,7 +2979,7 @@ func (x *Cookie) String() string {
 func (*Cookie) ProtoMessage() {}
 
 func (x *Cookie) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[29]
+	mi := &file_head_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2883,7 +2992,7 @@ func (x *Cookie) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cookie.ProtoReflect.Descriptor instead.
 func (*Cookie) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{29}
+	return file_head_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Cookie) GetName() string {
@@ -2962,7 +3071,7 @@ type HostHistory struct {
 
 func (x *HostHistory) Reset() {
 	*x = HostHistory{}
-	mi := &file_head_proto_msgTypes[30]
+	mi := &file_head_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2974,7 +3083,7 @@ func (x *HostHistory) String() string {
 func (*HostHistory) ProtoMessage() {}
 
 func (x *HostHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[30]
+	mi := &file_head_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2987,7 +3096,7 @@ func (x *HostHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostHistory.ProtoReflect.Descriptor instead.
 func (*HostHistory) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{30}
+	return file_head_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *HostHistory) GetAnswered() []uint64 {
@@ -3031,7 +3140,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_head_proto_msgTypes[31]
+	mi := &file_head_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3043,7 +3152,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[31]
+	mi := &file_head_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3056,7 +3165,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{31}
+	return file_head_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Control) GetUrl() string {
@@ -3106,7 +3215,7 @@ type Tries struct {
 
 func (x *Tries) Reset() {
 	*x = Tries{}
-	mi := &file_head_proto_msgTypes[32]
+	mi := &file_head_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3118,7 +3227,7 @@ func (x *Tries) String() string {
 func (*Tries) ProtoMessage() {}
 
 func (x *Tries) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[32]
+	mi := &file_head_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3131,7 +3240,7 @@ func (x *Tries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tries.ProtoReflect.Descriptor instead.
 func (*Tries) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{32}
+	return file_head_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Tries) GetSpent() int32 {
@@ -3231,7 +3340,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_head_proto_msgTypes[33]
+	mi := &file_head_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3243,7 +3352,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[33]
+	mi := &file_head_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3256,7 +3365,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{33}
+	return file_head_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Trouble) GetFailures() int32 {
@@ -3388,7 +3497,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_head_proto_msgTypes[34]
+	mi := &file_head_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3400,7 +3509,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[34]
+	mi := &file_head_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3413,7 +3522,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{34}
+	return file_head_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Span) GetStart() int64 {
@@ -3464,7 +3573,7 @@ type RobotsRules struct {
 
 func (x *RobotsRules) Reset() {
 	*x = RobotsRules{}
-	mi := &file_head_proto_msgTypes[35]
+	mi := &file_head_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3476,7 +3585,7 @@ func (x *RobotsRules) String() string {
 func (*RobotsRules) ProtoMessage() {}
 
 func (x *RobotsRules) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[35]
+	mi := &file_head_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3489,7 +3598,7 @@ func (x *RobotsRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RobotsRules.ProtoReflect.Descriptor instead.
 func (*RobotsRules) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{35}
+	return file_head_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RobotsRules) GetOrigin() string {
@@ -3546,7 +3655,7 @@ type SealedFile struct {
 
 func (x *SealedFile) Reset() {
 	*x = SealedFile{}
-	mi := &file_head_proto_msgTypes[36]
+	mi := &file_head_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3558,7 +3667,7 @@ func (x *SealedFile) String() string {
 func (*SealedFile) ProtoMessage() {}
 
 func (x *SealedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[36]
+	mi := &file_head_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3571,7 +3680,7 @@ func (x *SealedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedFile.ProtoReflect.Descriptor instead.
 func (*SealedFile) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{36}
+	return file_head_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SealedFile) GetObject() string {
@@ -3691,7 +3800,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_head_proto_msgTypes[37]
+	mi := &file_head_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3703,7 +3812,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[37]
+	mi := &file_head_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3716,7 +3825,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{37}
+	return file_head_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Layout) GetSpans() *Ref {
@@ -3750,7 +3859,7 @@ type Volume struct {
 
 func (x *Volume) Reset() {
 	*x = Volume{}
-	mi := &file_head_proto_msgTypes[38]
+	mi := &file_head_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3762,7 +3871,7 @@ func (x *Volume) String() string {
 func (*Volume) ProtoMessage() {}
 
 func (x *Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[38]
+	mi := &file_head_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3775,7 +3884,7 @@ func (x *Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volume.ProtoReflect.Descriptor instead.
 func (*Volume) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{38}
+	return file_head_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Volume) GetParts() []*SealedFile {
@@ -3796,7 +3905,7 @@ type Digests struct {
 
 func (x *Digests) Reset() {
 	*x = Digests{}
-	mi := &file_head_proto_msgTypes[39]
+	mi := &file_head_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3808,7 +3917,7 @@ func (x *Digests) String() string {
 func (*Digests) ProtoMessage() {}
 
 func (x *Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[39]
+	mi := &file_head_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3821,7 +3930,7 @@ func (x *Digests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digests.ProtoReflect.Descriptor instead.
 func (*Digests) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{39}
+	return file_head_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Digests) GetSha256() []byte {
@@ -3855,7 +3964,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_head_proto_msgTypes[40]
+	mi := &file_head_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3867,7 +3976,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[40]
+	mi := &file_head_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3880,7 +3989,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{40}
+	return file_head_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Manifest) GetCrawl() string {
@@ -3957,7 +4066,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_head_proto_msgTypes[41]
+	mi := &file_head_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3969,7 +4078,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[41]
+	mi := &file_head_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3982,7 +4091,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{41}
+	return file_head_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Reach) GetKind() string {
@@ -4059,7 +4168,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_head_proto_msgTypes[42]
+	mi := &file_head_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4071,7 +4180,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[42]
+	mi := &file_head_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4084,7 +4193,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{42}
+	return file_head_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Owner) GetTenant() string {
@@ -4116,7 +4225,7 @@ type Shelf struct {
 
 func (x *Shelf) Reset() {
 	*x = Shelf{}
-	mi := &file_head_proto_msgTypes[43]
+	mi := &file_head_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4128,7 +4237,7 @@ func (x *Shelf) String() string {
 func (*Shelf) ProtoMessage() {}
 
 func (x *Shelf) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[43]
+	mi := &file_head_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4141,7 +4250,7 @@ func (x *Shelf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shelf.ProtoReflect.Descriptor instead.
 func (*Shelf) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{43}
+	return file_head_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Shelf) GetRef() *Ref {
@@ -4190,7 +4299,7 @@ type BacklogNotes struct {
 
 func (x *BacklogNotes) Reset() {
 	*x = BacklogNotes{}
-	mi := &file_head_proto_msgTypes[44]
+	mi := &file_head_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4202,7 +4311,7 @@ func (x *BacklogNotes) String() string {
 func (*BacklogNotes) ProtoMessage() {}
 
 func (x *BacklogNotes) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[44]
+	mi := &file_head_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4215,7 +4324,7 @@ func (x *BacklogNotes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BacklogNotes.ProtoReflect.Descriptor instead.
 func (*BacklogNotes) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{44}
+	return file_head_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *BacklogNotes) GetDropped() []*HeldPage {
@@ -4237,7 +4346,8 @@ var File_head_proto protoreflect.FileDescriptor
 const file_head_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"head.proto\x12\tfairshare\"_\n" +
+	"head.proto\x12\tfairshare\x1a\n" +
+	"part.proto\"_\n" +
 	"\x03Ref\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
@@ -4417,7 +4527,7 @@ const file_head_proto_rawDesc = "" +
 	"\aexample\x18\x03 \x01(\tR\aexample\x12\x18\n" +
 	"\aexclude\x182 \x01(\tR\aexclude\"4\n" +
 	"\x03Log\x12-\n" +
-	"\aentries\x18\x01 \x03(\v2\x13.fairshare.LogEntryR\aentries\"\xef\x05\n" +
+	"\aentries\x18\x01 \x03(\v2\x13.fairshare.LogEntryR\aentries\"\xf8\x06\n" +
 	"\bLogEntry\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12\x1a\n" +
 	"\bfrontier\x18\x02 \x01(\fR\bfrontier\x12\x18\n" +
@@ -4436,7 +4546,18 @@ const file_head_proto_rawDesc = "" +
 	"\anovelty\x18d \x01(\fR\anovelty\x12(\n" +
 	"\x04held\x18= \x01(\v2\x14.fairshare.HeldLinksR\x04held\x12<\n" +
 	"\rbacklog_notes\x18n \x01(\v2\x17.fairshare.BacklogNotesR\fbacklogNotes\x12&\n" +
-	"\x05sweep\x18F \x01(\v2\x10.fairshare.SweepR\x05sweep\"\xbc\x02\n" +
+	"\x05sweep\x18F \x01(\v2\x10.fairshare.SweepR\x05sweep\x12)\n" +
+	"\x04part\x18\x84\x02 \x01(\v2\x14.fairshare.PartStateR\x04part\x12)\n" +
+	"\x06outbox\x18\x85\x02 \x03(\v2\x10.fairshare.BatchR\x06outbox\x121\n" +
+	"\aadopted\x18\x86\x02 \x03(\v2\x16.fairshare.AdoptedPartR\aadopted\"\xde\x01\n" +
+	"\vAdoptedPart\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x05R\x06number\x12!\n" +
+	"\ffirst_bucket\x18\x02 \x01(\x05R\vfirstBucket\x12\x1d\n" +
+	"\n" +
+	"end_bucket\x18\x03 \x01(\x05R\tendBucket\x12/\n" +
+	"\bposition\x18\x04 \x01(\v2\x13.fairshare.PositionR\bposition\x12*\n" +
+	"\x05state\x18\x05 \x01(\v2\x14.fairshare.PartStateR\x05state\x12\x18\n" +
+	"\agranted\x18\x06 \x01(\x03R\agranted\"\xbc\x02\n" +
 	"\x05Sweep\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x1d\n" +
@@ -4682,7 +4803,7 @@ func file_head_proto_rawDescGZIP() []byte {
 }
 
 var file_head_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_head_proto_goTypes = []any{
 	(HostStanding)(0),    // 0: fairshare.HostStanding
 	(Unsaved)(0),         // 1: fairshare.Unsaved
@@ -4706,40 +4827,43 @@ var file_head_proto_goTypes = []any{
 	(*Warning)(nil),      // 19: fairshare.Warning
 	(*Log)(nil),          // 20: fairshare.Log
 	(*LogEntry)(nil),     // 21: fairshare.LogEntry
-	(*Sweep)(nil),        // 22: fairshare.Sweep
-	(*HeldLinks)(nil),    // 23: fairshare.HeldLinks
-	(*HeldPage)(nil),     // 24: fairshare.HeldPage
-	(*Renders)(nil),      // 25: fairshare.Renders
-	(*RenderClass)(nil),  // 26: fairshare.RenderClass
-	(*SpilledPages)(nil), // 27: fairshare.SpilledPages
-	(*RenderPage)(nil),   // 28: fairshare.RenderPage
-	(*Redirects)(nil),    // 29: fairshare.Redirects
-	(*SiteCookies)(nil),  // 30: fairshare.SiteCookies
-	(*Cookie)(nil),       // 31: fairshare.Cookie
-	(*HostHistory)(nil),  // 32: fairshare.HostHistory
-	(*Control)(nil),      // 33: fairshare.Control
-	(*Tries)(nil),        // 34: fairshare.Tries
-	(*Trouble)(nil),      // 35: fairshare.Trouble
-	(*Span)(nil),         // 36: fairshare.Span
-	(*RobotsRules)(nil),  // 37: fairshare.RobotsRules
-	(*SealedFile)(nil),   // 38: fairshare.SealedFile
-	(*Layout)(nil),       // 39: fairshare.Layout
-	(*Volume)(nil),       // 40: fairshare.Volume
-	(*Digests)(nil),      // 41: fairshare.Digests
-	(*Manifest)(nil),     // 42: fairshare.Manifest
-	(*Reach)(nil),        // 43: fairshare.Reach
-	(*Owner)(nil),        // 44: fairshare.Owner
-	(*Shelf)(nil),        // 45: fairshare.Shelf
-	(*BacklogNotes)(nil), // 46: fairshare.BacklogNotes
-	nil,                  // 47: fairshare.Conclusion.SkipsEntry
-	nil,                  // 48: fairshare.Position.SkipsEntry
-	nil,                  // 49: fairshare.Position.TriesEntry
-	nil,                  // 50: fairshare.Position.ShallowerEntry
-	nil,                  // 51: fairshare.ImportFile.ChecksumsEntry
-	nil,                  // 52: fairshare.RenderClass.SoughtEntry
-	nil,                  // 53: fairshare.RenderClass.ValuesEntry
-	nil,                  // 54: fairshare.HostHistory.TroublesEntry
-	nil,                  // 55: fairshare.HostHistory.TriesEntry
+	(*AdoptedPart)(nil),  // 22: fairshare.AdoptedPart
+	(*Sweep)(nil),        // 23: fairshare.Sweep
+	(*HeldLinks)(nil),    // 24: fairshare.HeldLinks
+	(*HeldPage)(nil),     // 25: fairshare.HeldPage
+	(*Renders)(nil),      // 26: fairshare.Renders
+	(*RenderClass)(nil),  // 27: fairshare.RenderClass
+	(*SpilledPages)(nil), // 28: fairshare.SpilledPages
+	(*RenderPage)(nil),   // 29: fairshare.RenderPage
+	(*Redirects)(nil),    // 30: fairshare.Redirects
+	(*SiteCookies)(nil),  // 31: fairshare.SiteCookies
+	(*Cookie)(nil),       // 32: fairshare.Cookie
+	(*HostHistory)(nil),  // 33: fairshare.HostHistory
+	(*Control)(nil),      // 34: fairshare.Control
+	(*Tries)(nil),        // 35: fairshare.Tries
+	(*Trouble)(nil),      // 36: fairshare.Trouble
+	(*Span)(nil),         // 37: fairshare.Span
+	(*RobotsRules)(nil),  // 38: fairshare.RobotsRules
+	(*SealedFile)(nil),   // 39: fairshare.SealedFile
+	(*Layout)(nil),       // 40: fairshare.Layout
+	(*Volume)(nil),       // 41: fairshare.Volume
+	(*Digests)(nil),      // 42: fairshare.Digests
+	(*Manifest)(nil),     // 43: fairshare.Manifest
+	(*Reach)(nil),        // 44: fairshare.Reach
+	(*Owner)(nil),        // 45: fairshare.Owner
+	(*Shelf)(nil),        // 46: fairshare.Shelf
+	(*BacklogNotes)(nil), // 47: fairshare.BacklogNotes
+	nil,                  // 48: fairshare.Conclusion.SkipsEntry
+	nil,                  // 49: fairshare.Position.SkipsEntry
+	nil,                  // 50: fairshare.Position.TriesEntry
+	nil,                  // 51: fairshare.Position.ShallowerEntry
+	nil,                  // 52: fairshare.ImportFile.ChecksumsEntry
+	nil,                  // 53: fairshare.RenderClass.SoughtEntry
+	nil,                  // 54: fairshare.RenderClass.ValuesEntry
+	nil,                  // 55: fairshare.HostHistory.TroublesEntry
+	nil,                  // 56: fairshare.HostHistory.TriesEntry
+	(*PartState)(nil),    // 57: fairshare.PartState
+	(*Batch)(nil),        // 58: fairshare.Batch
 }
 var file_head_proto_depIdxs = []int32{
 	7,  // 0: fairshare.Head.position:type_name -> fairshare.Position
@@ -4747,77 +4871,82 @@ var file_head_proto_depIdxs = []int32{
 	5,  // 2: fairshare.Head.gaps:type_name -> fairshare.Gap
 	4,  // 3: fairshare.Head.unconcluded:type_name -> fairshare.Conclusion
 	3,  // 4: fairshare.Head.witnessed:type_name -> fairshare.Head
-	47, // 5: fairshare.Conclusion.skips:type_name -> fairshare.Conclusion.SkipsEntry
+	48, // 5: fairshare.Conclusion.skips:type_name -> fairshare.Conclusion.SkipsEntry
 	19, // 6: fairshare.Conclusion.warnings:type_name -> fairshare.Warning
-	48, // 7: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
+	49, // 7: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
 	2,  // 8: fairshare.Position.log:type_name -> fairshare.Ref
 	15, // 9: fairshare.Position.added:type_name -> fairshare.Added
-	49, // 10: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
+	50, // 10: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
 	19, // 11: fairshare.Position.warnings:type_name -> fairshare.Warning
 	14, // 12: fairshare.Position.last_request:type_name -> fairshare.LastRequest
 	16, // 13: fairshare.Position.outside:type_name -> fairshare.OutsideHost
 	17, // 14: fairshare.Position.left_out:type_name -> fairshare.LeftOut
 	13, // 15: fairshare.Position.needs:type_name -> fairshare.Need
 	1,  // 16: fairshare.Position.unsaved:type_name -> fairshare.Unsaved
-	50, // 17: fairshare.Position.shallower:type_name -> fairshare.Position.ShallowerEntry
+	51, // 17: fairshare.Position.shallower:type_name -> fairshare.Position.ShallowerEntry
 	19, // 18: fairshare.Position.unfinished:type_name -> fairshare.Warning
 	8,  // 19: fairshare.Position.import:type_name -> fairshare.Import
 	2,  // 20: fairshare.Import.list:type_name -> fairshare.Ref
 	10, // 21: fairshare.Import.open:type_name -> fairshare.ImportFile
 	2,  // 22: fairshare.ImportList.pages:type_name -> fairshare.Ref
 	10, // 23: fairshare.ImportList.files:type_name -> fairshare.ImportFile
-	51, // 24: fairshare.ImportFile.checksums:type_name -> fairshare.ImportFile.ChecksumsEntry
+	52, // 24: fairshare.ImportFile.checksums:type_name -> fairshare.ImportFile.ChecksumsEntry
 	2,  // 25: fairshare.ImportFile.pieces:type_name -> fairshare.Ref
 	12, // 26: fairshare.ImportFile.cursor:type_name -> fairshare.ImportCursor
 	11, // 27: fairshare.ImportFile.passed:type_name -> fairshare.ImportRange
 	12, // 28: fairshare.ImportRange.after:type_name -> fairshare.ImportCursor
 	12, // 29: fairshare.ImportRange.through:type_name -> fairshare.ImportCursor
 	21, // 30: fairshare.Log.entries:type_name -> fairshare.LogEntry
-	45, // 31: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
-	36, // 32: fairshare.LogEntry.spans:type_name -> fairshare.Span
-	37, // 33: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
-	36, // 34: fairshare.LogEntry.moved:type_name -> fairshare.Span
-	36, // 35: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
-	45, // 36: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
-	32, // 37: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
-	30, // 38: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
-	29, // 39: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
-	25, // 40: fairshare.LogEntry.renders:type_name -> fairshare.Renders
-	23, // 41: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
-	46, // 42: fairshare.LogEntry.backlog_notes:type_name -> fairshare.BacklogNotes
-	22, // 43: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
-	24, // 44: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
-	28, // 45: fairshare.Renders.pages:type_name -> fairshare.RenderPage
-	27, // 46: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
-	26, // 47: fairshare.Renders.classes:type_name -> fairshare.RenderClass
-	52, // 48: fairshare.RenderClass.sought:type_name -> fairshare.RenderClass.SoughtEntry
-	53, // 49: fairshare.RenderClass.values:type_name -> fairshare.RenderClass.ValuesEntry
-	2,  // 50: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
-	31, // 51: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
-	54, // 52: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
-	55, // 53: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
-	33, // 54: fairshare.HostHistory.controls:type_name -> fairshare.Control
-	0,  // 55: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
-	2,  // 56: fairshare.Span.ref:type_name -> fairshare.Ref
-	2,  // 57: fairshare.Span.entries:type_name -> fairshare.Ref
-	2,  // 58: fairshare.SealedFile.index:type_name -> fairshare.Ref
-	41, // 59: fairshare.SealedFile.digests:type_name -> fairshare.Digests
-	2,  // 60: fairshare.SealedFile.parts:type_name -> fairshare.Ref
-	39, // 61: fairshare.SealedFile.layout:type_name -> fairshare.Layout
-	2,  // 62: fairshare.Layout.spans:type_name -> fairshare.Ref
-	38, // 63: fairshare.Volume.parts:type_name -> fairshare.SealedFile
-	3,  // 64: fairshare.Manifest.head:type_name -> fairshare.Head
-	38, // 65: fairshare.Manifest.files:type_name -> fairshare.SealedFile
-	43, // 66: fairshare.Manifest.reach:type_name -> fairshare.Reach
-	2,  // 67: fairshare.Shelf.ref:type_name -> fairshare.Ref
-	24, // 68: fairshare.BacklogNotes.dropped:type_name -> fairshare.HeldPage
-	35, // 69: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
-	34, // 70: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
-	71, // [71:71] is the sub-list for method output_type
-	71, // [71:71] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	46, // 31: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
+	37, // 32: fairshare.LogEntry.spans:type_name -> fairshare.Span
+	38, // 33: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
+	37, // 34: fairshare.LogEntry.moved:type_name -> fairshare.Span
+	37, // 35: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
+	46, // 36: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
+	33, // 37: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
+	31, // 38: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
+	30, // 39: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
+	26, // 40: fairshare.LogEntry.renders:type_name -> fairshare.Renders
+	24, // 41: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
+	47, // 42: fairshare.LogEntry.backlog_notes:type_name -> fairshare.BacklogNotes
+	23, // 43: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
+	57, // 44: fairshare.LogEntry.part:type_name -> fairshare.PartState
+	58, // 45: fairshare.LogEntry.outbox:type_name -> fairshare.Batch
+	22, // 46: fairshare.LogEntry.adopted:type_name -> fairshare.AdoptedPart
+	7,  // 47: fairshare.AdoptedPart.position:type_name -> fairshare.Position
+	57, // 48: fairshare.AdoptedPart.state:type_name -> fairshare.PartState
+	25, // 49: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
+	29, // 50: fairshare.Renders.pages:type_name -> fairshare.RenderPage
+	28, // 51: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
+	27, // 52: fairshare.Renders.classes:type_name -> fairshare.RenderClass
+	53, // 53: fairshare.RenderClass.sought:type_name -> fairshare.RenderClass.SoughtEntry
+	54, // 54: fairshare.RenderClass.values:type_name -> fairshare.RenderClass.ValuesEntry
+	2,  // 55: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
+	32, // 56: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
+	55, // 57: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
+	56, // 58: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
+	34, // 59: fairshare.HostHistory.controls:type_name -> fairshare.Control
+	0,  // 60: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
+	2,  // 61: fairshare.Span.ref:type_name -> fairshare.Ref
+	2,  // 62: fairshare.Span.entries:type_name -> fairshare.Ref
+	2,  // 63: fairshare.SealedFile.index:type_name -> fairshare.Ref
+	42, // 64: fairshare.SealedFile.digests:type_name -> fairshare.Digests
+	2,  // 65: fairshare.SealedFile.parts:type_name -> fairshare.Ref
+	40, // 66: fairshare.SealedFile.layout:type_name -> fairshare.Layout
+	2,  // 67: fairshare.Layout.spans:type_name -> fairshare.Ref
+	39, // 68: fairshare.Volume.parts:type_name -> fairshare.SealedFile
+	3,  // 69: fairshare.Manifest.head:type_name -> fairshare.Head
+	39, // 70: fairshare.Manifest.files:type_name -> fairshare.SealedFile
+	44, // 71: fairshare.Manifest.reach:type_name -> fairshare.Reach
+	2,  // 72: fairshare.Shelf.ref:type_name -> fairshare.Ref
+	25, // 73: fairshare.BacklogNotes.dropped:type_name -> fairshare.HeldPage
+	36, // 74: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
+	35, // 75: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
+	76, // [76:76] is the sub-list for method output_type
+	76, // [76:76] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_head_proto_init() }
@@ -4825,13 +4954,14 @@ func file_head_proto_init() {
 	if File_head_proto != nil {
 		return
 	}
+	file_part_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_head_proto_rawDesc), len(file_head_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   54,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -38,6 +38,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/harborlight/fairshare/internal/partition/frontier"
 	"github.com/harborlight/fairshare/internal/store"
@@ -379,3 +381,8 @@ func (l *lender) AwaitOrders(ctx context.Context, request *rpc.AwaitOrdersReques
 
 // Memory returns the accounts of the worker's crawls.
 func (w *Worker) Memory() *memory.Tree { return w.resources.Memory }
+
+// Adopt implements rpc.LenderServer.
+func (l *lender) Adopt(context.Context, *wire.PartReport) (*wire.PartAnswer, error) {
+	return nil, status.Error(codes.NotFound, "the root is not held here")
+}

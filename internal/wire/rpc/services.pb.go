@@ -1092,7 +1092,8 @@ const file_rpc_services_proto_rawDesc = "" +
 	"\n" +
 	"\x12rpc/services.proto\x12\tfairshare\x1a\x10collection.proto\x1a\n" +
 	"gate.proto\x1a\n" +
-	"head.proto\x1a\rinspect.proto\x1a\fledger.proto\x1a\frender.proto\x1a\fsearch.proto\x1a\vshare.proto\x1a\rstandby.proto\x1a\fupkeep.proto\x1a\vvisit.proto\")\n" +
+	"head.proto\x1a\rinspect.proto\x1a\fledger.proto\x1a\frender.proto\x1a\n" +
+	"root.proto\x1a\fsearch.proto\x1a\vshare.proto\x1a\rstandby.proto\x1a\fupkeep.proto\x1a\vvisit.proto\")\n" +
 	"\x11AwaitVisitRequest\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\"\x11\n" +
 	"\x0fAwaitVisitReply\"D\n" +
@@ -1204,14 +1205,15 @@ const file_rpc_services_proto_rawDesc = "" +
 	"\x04Work\x12\x16.fairshare.WorkRequest\x1a\x14.fairshare.WorkReply\x12F\n" +
 	"\n" +
 	"SearchWork\x12\x1c.fairshare.SearchWorkRequest\x1a\x1a.fairshare.SearchWorkReply\x12C\n" +
-	"\tStandings\x12\x1b.fairshare.StandingsRequest\x1a\x19.fairshare.StandingsReply2\xd5\x02\n" +
+	"\tStandings\x12\x1b.fairshare.StandingsRequest\x1a\x19.fairshare.StandingsReply2\x8c\x03\n" +
 	"\x06Lender\x12@\n" +
 	"\bExchange\x12\x1a.fairshare.ExchangeRequest\x1a\x18.fairshare.ExchangeReply\x12F\n" +
 	"\n" +
 	"AwaitVisit\x12\x1c.fairshare.AwaitVisitRequest\x1a\x1a.fairshare.AwaitVisitReply\x12I\n" +
 	"\vAwaitOrders\x12\x1d.fairshare.AwaitOrdersRequest\x1a\x1b.fairshare.AwaitOrdersReply\x124\n" +
 	"\x04Copy\x12\x16.fairshare.CopyRequest\x1a\x14.fairshare.CopyReply\x12@\n" +
-	"\bReadCopy\x12\x1a.fairshare.ReadCopyRequest\x1a\x18.fairshare.ReadCopyReply2F\n" +
+	"\bReadCopy\x12\x1a.fairshare.ReadCopyRequest\x1a\x18.fairshare.ReadCopyReply\x125\n" +
+	"\x05Adopt\x12\x15.fairshare.PartReport\x1a\x15.fairshare.PartAnswer2F\n" +
 	"\bRenderer\x12:\n" +
 	"\x06Render\x12\x14.fairshare.RenderJob\x1a\x16.fairshare.RenderReply(\x010\x012\x89\x01\n" +
 	"\tInspector\x12=\n" +
@@ -1281,32 +1283,34 @@ var file_rpc_services_proto_goTypes = []any{
 	(*wire.ExchangeRequest)(nil),    // 44: fairshare.ExchangeRequest
 	(*wire.CopyRequest)(nil),        // 45: fairshare.CopyRequest
 	(*wire.ReadCopyRequest)(nil),    // 46: fairshare.ReadCopyRequest
-	(*wire.RenderJob)(nil),          // 47: fairshare.RenderJob
-	(*wire.ProfileRequest)(nil),     // 48: fairshare.ProfileRequest
-	(*wire.PreviewRequest)(nil),     // 49: fairshare.PreviewRequest
-	(*wire.RenewReply)(nil),         // 50: fairshare.RenewReply
-	(*wire.BeatReply)(nil),          // 51: fairshare.BeatReply
-	(*wire.LeaveReply)(nil),         // 52: fairshare.LeaveReply
-	(*wire.WatchReply)(nil),         // 53: fairshare.WatchReply
-	(*wire.CommitReply)(nil),        // 54: fairshare.CommitReply
-	(*wire.AccuseReply)(nil),        // 55: fairshare.AccuseReply
-	(*wire.SealReply)(nil),          // 56: fairshare.SealReply
-	(*wire.SettleReply)(nil),        // 57: fairshare.SettleReply
-	(*wire.IdentifyReply)(nil),      // 58: fairshare.IdentifyReply
-	(*wire.HoldReply)(nil),          // 59: fairshare.HoldReply
-	(*wire.AnnounceReply)(nil),      // 60: fairshare.AnnounceReply
-	(*wire.Manifest)(nil),           // 61: fairshare.Manifest
-	(*wire.CollectionManifest)(nil), // 62: fairshare.CollectionManifest
-	(*wire.Grants)(nil),             // 63: fairshare.Grants
-	(*wire.GateReply)(nil),          // 64: fairshare.GateReply
-	(*wire.WorkReply)(nil),          // 65: fairshare.WorkReply
-	(*wire.SearchWorkReply)(nil),    // 66: fairshare.SearchWorkReply
-	(*wire.ExchangeReply)(nil),      // 67: fairshare.ExchangeReply
-	(*wire.CopyReply)(nil),          // 68: fairshare.CopyReply
-	(*wire.ReadCopyReply)(nil),      // 69: fairshare.ReadCopyReply
-	(*wire.RenderReply)(nil),        // 70: fairshare.RenderReply
-	(*wire.ProfileReply)(nil),       // 71: fairshare.ProfileReply
-	(*wire.PreviewReply)(nil),       // 72: fairshare.PreviewReply
+	(*wire.PartReport)(nil),         // 47: fairshare.PartReport
+	(*wire.RenderJob)(nil),          // 48: fairshare.RenderJob
+	(*wire.ProfileRequest)(nil),     // 49: fairshare.ProfileRequest
+	(*wire.PreviewRequest)(nil),     // 50: fairshare.PreviewRequest
+	(*wire.RenewReply)(nil),         // 51: fairshare.RenewReply
+	(*wire.BeatReply)(nil),          // 52: fairshare.BeatReply
+	(*wire.LeaveReply)(nil),         // 53: fairshare.LeaveReply
+	(*wire.WatchReply)(nil),         // 54: fairshare.WatchReply
+	(*wire.CommitReply)(nil),        // 55: fairshare.CommitReply
+	(*wire.AccuseReply)(nil),        // 56: fairshare.AccuseReply
+	(*wire.SealReply)(nil),          // 57: fairshare.SealReply
+	(*wire.SettleReply)(nil),        // 58: fairshare.SettleReply
+	(*wire.IdentifyReply)(nil),      // 59: fairshare.IdentifyReply
+	(*wire.HoldReply)(nil),          // 60: fairshare.HoldReply
+	(*wire.AnnounceReply)(nil),      // 61: fairshare.AnnounceReply
+	(*wire.Manifest)(nil),           // 62: fairshare.Manifest
+	(*wire.CollectionManifest)(nil), // 63: fairshare.CollectionManifest
+	(*wire.Grants)(nil),             // 64: fairshare.Grants
+	(*wire.GateReply)(nil),          // 65: fairshare.GateReply
+	(*wire.WorkReply)(nil),          // 66: fairshare.WorkReply
+	(*wire.SearchWorkReply)(nil),    // 67: fairshare.SearchWorkReply
+	(*wire.ExchangeReply)(nil),      // 68: fairshare.ExchangeReply
+	(*wire.CopyReply)(nil),          // 69: fairshare.CopyReply
+	(*wire.ReadCopyReply)(nil),      // 70: fairshare.ReadCopyReply
+	(*wire.PartAnswer)(nil),         // 71: fairshare.PartAnswer
+	(*wire.RenderReply)(nil),        // 72: fairshare.RenderReply
+	(*wire.ProfileReply)(nil),       // 73: fairshare.ProfileReply
+	(*wire.PreviewReply)(nil),       // 74: fairshare.PreviewReply
 }
 var file_rpc_services_proto_depIdxs = []int32{
 	21, // 0: fairshare.StandingsReply.crawls:type_name -> fairshare.StandingsReply.CrawlsEntry
@@ -1349,47 +1353,49 @@ var file_rpc_services_proto_depIdxs = []int32{
 	2,  // 37: fairshare.Lender.AwaitOrders:input_type -> fairshare.AwaitOrdersRequest
 	45, // 38: fairshare.Lender.Copy:input_type -> fairshare.CopyRequest
 	46, // 39: fairshare.Lender.ReadCopy:input_type -> fairshare.ReadCopyRequest
-	47, // 40: fairshare.Renderer.Render:input_type -> fairshare.RenderJob
-	48, // 41: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
-	49, // 42: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
-	19, // 43: fairshare.Courier.Relay:input_type -> fairshare.RelayRequest
-	50, // 44: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
-	51, // 45: fairshare.Ledger.Beat:output_type -> fairshare.BeatReply
-	18, // 46: fairshare.Ledger.Quiet:output_type -> fairshare.QuietReply
-	52, // 47: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
-	53, // 48: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
-	54, // 49: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
-	55, // 50: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
-	56, // 51: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
-	57, // 52: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
-	58, // 53: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
-	59, // 54: fairshare.Ledger.Hold:output_type -> fairshare.HoldReply
-	60, // 55: fairshare.Ledger.Announce:output_type -> fairshare.AnnounceReply
-	61, // 56: fairshare.Ledger.Locate:output_type -> fairshare.Manifest
-	62, // 57: fairshare.Ledger.LocateCollection:output_type -> fairshare.CollectionManifest
-	11, // 58: fairshare.Ledger.Collect:output_type -> fairshare.CollectReply
-	7,  // 59: fairshare.Witness.Doubt:output_type -> fairshare.DoubtReply
-	9,  // 60: fairshare.Witness.Lease:output_type -> fairshare.LeaseLeftReply
-	39, // 61: fairshare.Witness.Recall:output_type -> fairshare.Recollections
-	63, // 62: fairshare.Leader.Report:output_type -> fairshare.Grants
-	64, // 63: fairshare.Leader.Gate:output_type -> fairshare.GateReply
-	5,  // 64: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
-	59, // 65: fairshare.Leader.Hold:output_type -> fairshare.HoldReply
-	60, // 66: fairshare.Leader.Announce:output_type -> fairshare.AnnounceReply
-	65, // 67: fairshare.Leader.Work:output_type -> fairshare.WorkReply
-	66, // 68: fairshare.Leader.SearchWork:output_type -> fairshare.SearchWorkReply
-	13, // 69: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
-	67, // 70: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
-	1,  // 71: fairshare.Lender.AwaitVisit:output_type -> fairshare.AwaitVisitReply
-	3,  // 72: fairshare.Lender.AwaitOrders:output_type -> fairshare.AwaitOrdersReply
-	68, // 73: fairshare.Lender.Copy:output_type -> fairshare.CopyReply
-	69, // 74: fairshare.Lender.ReadCopy:output_type -> fairshare.ReadCopyReply
-	70, // 75: fairshare.Renderer.Render:output_type -> fairshare.RenderReply
-	71, // 76: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
-	72, // 77: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
-	20, // 78: fairshare.Courier.Relay:output_type -> fairshare.RelayReply
-	44, // [44:79] is the sub-list for method output_type
-	9,  // [9:44] is the sub-list for method input_type
+	47, // 40: fairshare.Lender.Adopt:input_type -> fairshare.PartReport
+	48, // 41: fairshare.Renderer.Render:input_type -> fairshare.RenderJob
+	49, // 42: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
+	50, // 43: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
+	19, // 44: fairshare.Courier.Relay:input_type -> fairshare.RelayRequest
+	51, // 45: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
+	52, // 46: fairshare.Ledger.Beat:output_type -> fairshare.BeatReply
+	18, // 47: fairshare.Ledger.Quiet:output_type -> fairshare.QuietReply
+	53, // 48: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
+	54, // 49: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
+	55, // 50: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
+	56, // 51: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
+	57, // 52: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
+	58, // 53: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
+	59, // 54: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
+	60, // 55: fairshare.Ledger.Hold:output_type -> fairshare.HoldReply
+	61, // 56: fairshare.Ledger.Announce:output_type -> fairshare.AnnounceReply
+	62, // 57: fairshare.Ledger.Locate:output_type -> fairshare.Manifest
+	63, // 58: fairshare.Ledger.LocateCollection:output_type -> fairshare.CollectionManifest
+	11, // 59: fairshare.Ledger.Collect:output_type -> fairshare.CollectReply
+	7,  // 60: fairshare.Witness.Doubt:output_type -> fairshare.DoubtReply
+	9,  // 61: fairshare.Witness.Lease:output_type -> fairshare.LeaseLeftReply
+	39, // 62: fairshare.Witness.Recall:output_type -> fairshare.Recollections
+	64, // 63: fairshare.Leader.Report:output_type -> fairshare.Grants
+	65, // 64: fairshare.Leader.Gate:output_type -> fairshare.GateReply
+	5,  // 65: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
+	60, // 66: fairshare.Leader.Hold:output_type -> fairshare.HoldReply
+	61, // 67: fairshare.Leader.Announce:output_type -> fairshare.AnnounceReply
+	66, // 68: fairshare.Leader.Work:output_type -> fairshare.WorkReply
+	67, // 69: fairshare.Leader.SearchWork:output_type -> fairshare.SearchWorkReply
+	13, // 70: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
+	68, // 71: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
+	1,  // 72: fairshare.Lender.AwaitVisit:output_type -> fairshare.AwaitVisitReply
+	3,  // 73: fairshare.Lender.AwaitOrders:output_type -> fairshare.AwaitOrdersReply
+	69, // 74: fairshare.Lender.Copy:output_type -> fairshare.CopyReply
+	70, // 75: fairshare.Lender.ReadCopy:output_type -> fairshare.ReadCopyReply
+	71, // 76: fairshare.Lender.Adopt:output_type -> fairshare.PartAnswer
+	72, // 77: fairshare.Renderer.Render:output_type -> fairshare.RenderReply
+	73, // 78: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
+	74, // 79: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
+	20, // 80: fairshare.Courier.Relay:output_type -> fairshare.RelayReply
+	45, // [45:81] is the sub-list for method output_type
+	9,  // [9:45] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
 	9,  // [9:9] is the sub-list for extension extendee
 	0,  // [0:9] is the sub-list for field type_name

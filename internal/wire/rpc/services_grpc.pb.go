@@ -1235,6 +1235,7 @@ const (
 	Lender_AwaitOrders_FullMethodName = "/fairshare.Lender/AwaitOrders"
 	Lender_Copy_FullMethodName        = "/fairshare.Lender/Copy"
 	Lender_ReadCopy_FullMethodName    = "/fairshare.Lender/ReadCopy"
+	Lender_Adopt_FullMethodName       = "/fairshare.Lender/Adopt"
 )
 
 // LenderClient is the client API for Lender service.
@@ -1253,6 +1254,8 @@ type LenderClient interface {
 	// Copy is a holder's call to its crawl's standby.
 	Copy(ctx context.Context, in *wire.CopyRequest, opts ...grpc.CallOption) (*wire.CopyReply, error)
 	ReadCopy(ctx context.Context, in *wire.ReadCopyRequest, opts ...grpc.CallOption) (*wire.ReadCopyReply, error)
+	// Adopt is a part's call to its crawl's root. It fails with NotFound if the root is not held there in the report's epoch.
+	Adopt(ctx context.Context, in *wire.PartReport, opts ...grpc.CallOption) (*wire.PartAnswer, error)
 }
 
 type lenderClient struct {
@@ -1313,6 +1316,16 @@ func (c *lenderClient) ReadCopy(ctx context.Context, in *wire.ReadCopyRequest, o
 	return out, nil
 }
 
+func (c *lenderClient) Adopt(ctx context.Context, in *wire.PartReport, opts ...grpc.CallOption) (*wire.PartAnswer, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.PartAnswer)
+	err := c.cc.Invoke(ctx, Lender_Adopt_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // LenderServer is the server API for Lender service.
 // All implementations should embed UnimplementedLenderServer
 // for forward compatibility.
@@ -1329,6 +1342,8 @@ type LenderServer interface {
 	// Copy is a holder's call to its crawl's standby.
 	Copy(context.Context, *wire.CopyRequest) (*wire.CopyReply, error)
 	ReadCopy(context.Context, *wire.ReadCopyRequest) (*wire.ReadCopyReply, error)
+	// Adopt is a part's call to its crawl's root. It fails with NotFound if the root is not held there in the report's epoch.
+	Adopt(context.Context, *wire.PartReport) (*wire.PartAnswer, error)
 }
 
 // UnimplementedLenderServer should be embedded to have
@@ -1352,6 +1367,9 @@ func (UnimplementedLenderServer) Copy(context.Context, *wire.CopyRequest) (*wire
 }
 func (UnimplementedLenderServer) ReadCopy(context.Context, *wire.ReadCopyRequest) (*wire.ReadCopyReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadCopy not implemented")
+}
+func (UnimplementedLenderServer) Adopt(context.Context, *wire.PartReport) (*wire.PartAnswer, error) {
+	return nil, status.Error(codes.Unimplemented, "method Adopt not implemented")
 }
 func (UnimplementedLenderServer) testEmbeddedByValue() {}
 
@@ -1463,6 +1481,24 @@ func _Lender_ReadCopy_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Lender_Adopt_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.PartReport)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LenderServer).Adopt(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Lender_Adopt_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LenderServer).Adopt(ctx, req.(*wire.PartReport))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Lender_ServiceDesc is the grpc.ServiceDesc for Lender service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -1489,6 +1525,10 @@ var Lender_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReadCopy",
 			Handler:    _Lender_ReadCopy_Handler,
+		},
+		{
+			MethodName: "Adopt",
+			Handler:    _Lender_Adopt_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
