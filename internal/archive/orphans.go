@@ -51,19 +51,23 @@ func liesWithin(files []*wire.SealedFile, offset int64) bool {
 }
 
 // Uncommitted is for a crawl that still has its log. Of some objects, it returns the extents that no commit
-// has named, or ever can. The collector's floor must be no newer than the manifest.
-func Uncommitted(ctx context.Context, s store.Store, m Manifest, floor int64, names []string) ([]string, error) {
+// has named, or ever can. The collector's floor must be no newer than the manifest. The heads of a divided crawl's parts must be of the manifest's revision.
+func Uncommitted(ctx context.Context, s store.Store, m Manifest, floor int64, names []string, parts ...*wire.Head) ([]string, error) {
 	names = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !pack.IsExtent(name) || pack.Generation(name) >= floor })
 	if len(names) == 0 {
 		return nil, nil
 	}
-	log, err := pack.ReadLog(ctx, s, m.Head.Position)
-	if err != nil {
-		return nil, unlessDamage(err)
-	}
-	unsealed, err := log.Between(ctx, s, m.Head, 0, math.MaxInt64)
-	if err != nil {
-		return nil, unlessDamage(err)
+	var unsealed []*wire.Span
+	for _, head := range append([]*wire.Head{m.Head}, parts...) {
+		log, err := pack.ReadLog(ctx, s, head.Position)
+		if err != nil {
+			return nil, unlessDamage(err)
+		}
+		spans, err := log.Between(ctx, s, head, 0, math.MaxInt64)
+		if err != nil {
+			return nil, unlessDamage(err)
+		}
+		unsealed = append(unsealed, spans...)
 	}
 	files, err := Files(ctx, s, m.Files, func(*wire.SealedFile) bool { return true })
 	if err != nil {

@@ -68,6 +68,7 @@ type Parts struct {
 	PDFs          *pdftext.Reader // nil in simulations, whose PDFs have no text
 	Poller        *wait.Poller
 	MaxRunning    int   // zero: derived from the live slots
+	DivideInto    int   // for tests: unless zero, each crawl that may be divided begins with so many parts
 	MaxWidth      int   // zero: gate.DefaultMaxWidth
 	StoreCapacity int64 // zero: what a folder's disk has room for, or else no bound
 	WarmRate      int64 // zero: leader.DefaultWarmRate
@@ -117,7 +118,7 @@ func New(parts Parts) *Coordinator {
 	retired := catalog.NewCache(parts.Upkeep.CacheBytes)
 	cipher := ledger.Cipher{Secret: parts.Secret, OldSecret: parts.OldSecret}
 	c.ledger = ledger.New(ledger.Config{
-		MaxRunning: parts.MaxRunning, StoreCapacity: parts.StoreCapacity, Retirements: retired, Cipher: cipher, OperatorToken: parts.OperatorToken,
+		MaxRunning: parts.MaxRunning, Parts: parts.DivideInto, StoreCapacity: parts.StoreCapacity, Retirements: retired, Cipher: cipher, OperatorToken: parts.OperatorToken,
 		Coordinators: c.quietAskers(), Clocks: c.clockAskers(), IsOverridden: c.isOverridden, Log: parts.Log,
 	})
 	others := slices.DeleteFunc(slices.Clone(c.addresses), func(address string) bool { return address == parts.Address })

@@ -98,6 +98,10 @@ func (s ledgerService) Commit(ctx context.Context, request *wire.CommitRequest) 
 	return withStatus(s.ledger.Commit(ctx, request))
 }
 
+func (s ledgerService) Holder(_ context.Context, request *wire.HolderRequest) (*wire.HolderReply, error) {
+	return withStatus(s.ledger.Holder(request))
+}
+
 func (s ledgerService) Accuse(ctx context.Context, request *wire.AccuseRequest) (*wire.AccuseReply, error) {
 	return withStatus(&wire.AccuseReply{}, s.ledger.Accuse(ctx, request))
 }

@@ -74,6 +74,7 @@ type Config struct {
 	// MaxRunning bounds the running crawls; zero derives the bound from the live
 	// slots. All coordinators should agree on it.
 	MaxRunning  int
+	Parts       int                      // as in rules.Config
 	Retirements rules.RetirementListener // may be nil
 	Cipher      Cipher
 	// OperatorToken is the operator's own, unless that is the cipher's secret.
@@ -133,7 +134,7 @@ func New(config Config) *Ledger {
 		log:           config.Log,
 		cipher:        config.Cipher,
 		givenCapacity: config.StoreCapacity,
-		mirror:        kv.NewMirror(rules.NewState(rules.Config{MaxRunning: config.MaxRunning, Retirements: config.Retirements, Operator: operatorDigest(config), NewOperator: hasNewOperator(config)}), config.Log),
+		mirror:        kv.NewMirror(rules.NewState(rules.Config{MaxRunning: config.MaxRunning, Parts: config.Parts, Retirements: config.Retirements, Operator: operatorDigest(config), NewOperator: hasNewOperator(config)}), config.Log),
 		renewals:      kv.NewLane(4, 50*time.Millisecond, kv.CallTimeout/2),
 		commits:       kv.NewLane(2, 50*time.Millisecond, kv.CallTimeout),
 		control:       kv.NewLane(8, 0, kv.CallTimeout),

@@ -168,6 +168,12 @@ func (l *Ledger) Seal(ctx context.Context, request *wire.SealRequest) (*wire.Sea
 	})
 }
 
+// Holder says who holds a partition, as far as this coordinator knows. One that is cut off says nothing, so that the worker asks another.
+func (l *Ledger) Holder(request *wire.HolderRequest) (*wire.HolderReply, error) {
+	h := Ask(l, (*rules.Crawls).Holding, request.Partition)
+	return &wire.HolderReply{Address: h.Address, Token: h.Token, Lease: h.Lease}, l.mirror.CheckQuorum()
+}
+
 // Accuse notes that the evidence of a worker's death points at some crawls.
 func (l *Ledger) Accuse(ctx context.Context, request *wire.AccuseRequest) (err error) {
 	for done := false; !done && err == nil; {

@@ -212,6 +212,9 @@ type Head struct {
 	Counters        int32                  `protobuf:"varint,42,opt,name=counters,proto3" json:"counters,omitempty"`                                      // how many more holders a cancelled crawl may get, to count its links
 	Unconcluded     *Conclusion            `protobuf:"bytes,41,opt,name=unconcluded,proto3" json:"unconcluded,omitempty"`                                 // what the crawl's finish has replaced in the position, for a change that takes it back
 	BacklogMark     string                 `protobuf:"bytes,110,opt,name=backlog_mark,json=backlogMark,proto3" json:"backlog_mark,omitempty"`             // names the backlog that has what the ended crawl left unsaved: see rules/watchbacklog.go
+	Divided         bool                   `protobuf:"varint,270,opt,name=divided,proto3" json:"divided,omitempty"`                                       // the partition is the root of a divided crawl
+	Buckets         *Buckets               `protobuf:"bytes,271,opt,name=buckets,proto3" json:"buckets,omitempty"`                                        // the partition is a part, and owns these. Its sealed_bytes are those that the root has confirmed
+	PartTokens      []int64                `protobuf:"varint,272,rep,packed,name=part_tokens,json=partTokens,proto3" json:"part_tokens,omitempty"`        // in a root, once the crawl has ended and its parts' heads are gone: their last, in order
 	// Only format 6 wrote this. Each bootstrap drops it.
 	Witnessed     *Head `protobuf:"bytes,40,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -360,11 +363,85 @@ func (x *Head) GetBacklogMark() string {
 	return ""
 }
 
+func (x *Head) GetDivided() bool {
+	if x != nil {
+		return x.Divided
+	}
+	return false
+}
+
+func (x *Head) GetBuckets() *Buckets {
+	if x != nil {
+		return x.Buckets
+	}
+	return nil
+}
+
+func (x *Head) GetPartTokens() []int64 {
+	if x != nil {
+		return x.PartTokens
+	}
+	return nil
+}
+
 func (x *Head) GetWitnessed() *Head {
 	if x != nil {
 		return x.Witnessed
 	}
 	return nil
+}
+
+// Buckets are a range of the AllBuckets that registered domains fall into.
+type Buckets struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         int32                  `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	End           int32                  `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"` // the first beyond the range
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Buckets) Reset() {
+	*x = Buckets{}
+	mi := &file_head_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Buckets) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Buckets) ProtoMessage() {}
+
+func (x *Buckets) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Buckets.ProtoReflect.Descriptor instead.
+func (*Buckets) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Buckets) GetFirst() int32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Buckets) GetEnd() int32 {
+	if x != nil {
+		return x.End
+	}
+	return 0
 }
 
 // A Conclusion counts the links that limits have left out. It enters the position only if
@@ -379,7 +456,7 @@ type Conclusion struct {
 
 func (x *Conclusion) Reset() {
 	*x = Conclusion{}
-	mi := &file_head_proto_msgTypes[2]
+	mi := &file_head_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +468,7 @@ func (x *Conclusion) String() string {
 func (*Conclusion) ProtoMessage() {}
 
 func (x *Conclusion) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[2]
+	mi := &file_head_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +481,7 @@ func (x *Conclusion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conclusion.ProtoReflect.Descriptor instead.
 func (*Conclusion) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{2}
+	return file_head_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Conclusion) GetSkips() map[string]int64 {
@@ -434,7 +511,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_head_proto_msgTypes[3]
+	mi := &file_head_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -446,7 +523,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[3]
+	mi := &file_head_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -459,7 +536,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{3}
+	return file_head_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Gap) GetStart() int64 {
@@ -500,7 +577,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_head_proto_msgTypes[4]
+	mi := &file_head_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +589,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[4]
+	mi := &file_head_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +602,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{4}
+	return file_head_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Losses) GetPoints() int32 {
@@ -628,7 +705,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_head_proto_msgTypes[5]
+	mi := &file_head_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +717,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[5]
+	mi := &file_head_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +730,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{5}
+	return file_head_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Position) GetSequence() int64 {
@@ -895,7 +972,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_head_proto_msgTypes[6]
+	mi := &file_head_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +984,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[6]
+	mi := &file_head_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +997,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{6}
+	return file_head_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Import) GetList() *Ref {
@@ -1025,7 +1102,7 @@ type ImportList struct {
 
 func (x *ImportList) Reset() {
 	*x = ImportList{}
-	mi := &file_head_proto_msgTypes[7]
+	mi := &file_head_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1114,7 @@ func (x *ImportList) String() string {
 func (*ImportList) ProtoMessage() {}
 
 func (x *ImportList) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[7]
+	mi := &file_head_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1127,7 @@ func (x *ImportList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportList.ProtoReflect.Descriptor instead.
 func (*ImportList) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{7}
+	return file_head_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ImportList) GetPages() []*Ref {
@@ -1090,7 +1167,7 @@ type ImportFile struct {
 
 func (x *ImportFile) Reset() {
 	*x = ImportFile{}
-	mi := &file_head_proto_msgTypes[8]
+	mi := &file_head_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1179,7 @@ func (x *ImportFile) String() string {
 func (*ImportFile) ProtoMessage() {}
 
 func (x *ImportFile) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[8]
+	mi := &file_head_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1192,7 @@ func (x *ImportFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportFile.ProtoReflect.Descriptor instead.
 func (*ImportFile) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{8}
+	return file_head_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ImportFile) GetNumber() int64 {
@@ -1234,7 +1311,7 @@ type ImportRange struct {
 
 func (x *ImportRange) Reset() {
 	*x = ImportRange{}
-	mi := &file_head_proto_msgTypes[9]
+	mi := &file_head_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1323,7 @@ func (x *ImportRange) String() string {
 func (*ImportRange) ProtoMessage() {}
 
 func (x *ImportRange) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[9]
+	mi := &file_head_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1336,7 @@ func (x *ImportRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRange.ProtoReflect.Descriptor instead.
 func (*ImportRange) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{9}
+	return file_head_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ImportRange) GetAfter() *ImportCursor {
@@ -1289,7 +1366,7 @@ type ImportCursor struct {
 
 func (x *ImportCursor) Reset() {
 	*x = ImportCursor{}
-	mi := &file_head_proto_msgTypes[10]
+	mi := &file_head_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1378,7 @@ func (x *ImportCursor) String() string {
 func (*ImportCursor) ProtoMessage() {}
 
 func (x *ImportCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[10]
+	mi := &file_head_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1391,7 @@ func (x *ImportCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportCursor.ProtoReflect.Descriptor instead.
 func (*ImportCursor) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{10}
+	return file_head_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ImportCursor) GetPart() int64 {
@@ -1359,7 +1436,7 @@ type Need struct {
 
 func (x *Need) Reset() {
 	*x = Need{}
-	mi := &file_head_proto_msgTypes[11]
+	mi := &file_head_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1448,7 @@ func (x *Need) String() string {
 func (*Need) ProtoMessage() {}
 
 func (x *Need) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[11]
+	mi := &file_head_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1461,7 @@ func (x *Need) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Need.ProtoReflect.Descriptor instead.
 func (*Need) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{11}
+	return file_head_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Need) GetCrawl() string {
@@ -1433,7 +1510,7 @@ type LastRequest struct {
 
 func (x *LastRequest) Reset() {
 	*x = LastRequest{}
-	mi := &file_head_proto_msgTypes[12]
+	mi := &file_head_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1522,7 @@ func (x *LastRequest) String() string {
 func (*LastRequest) ProtoMessage() {}
 
 func (x *LastRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[12]
+	mi := &file_head_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1535,7 @@ func (x *LastRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastRequest.ProtoReflect.Descriptor instead.
 func (*LastRequest) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{12}
+	return file_head_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LastRequest) GetEndedUnixMs() int64 {
@@ -1485,7 +1562,7 @@ type Added struct {
 
 func (x *Added) Reset() {
 	*x = Added{}
-	mi := &file_head_proto_msgTypes[13]
+	mi := &file_head_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1574,7 @@ func (x *Added) String() string {
 func (*Added) ProtoMessage() {}
 
 func (x *Added) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[13]
+	mi := &file_head_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1587,7 @@ func (x *Added) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Added.ProtoReflect.Descriptor instead.
 func (*Added) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{13}
+	return file_head_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Added) GetObjects() []string {
@@ -1532,7 +1609,7 @@ type OutsideHost struct {
 
 func (x *OutsideHost) Reset() {
 	*x = OutsideHost{}
-	mi := &file_head_proto_msgTypes[14]
+	mi := &file_head_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1621,7 @@ func (x *OutsideHost) String() string {
 func (*OutsideHost) ProtoMessage() {}
 
 func (x *OutsideHost) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[14]
+	mi := &file_head_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +1634,7 @@ func (x *OutsideHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutsideHost.ProtoReflect.Descriptor instead.
 func (*OutsideHost) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{14}
+	return file_head_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OutsideHost) GetOrigin() string {
@@ -1594,7 +1671,7 @@ type LeftOut struct {
 
 func (x *LeftOut) Reset() {
 	*x = LeftOut{}
-	mi := &file_head_proto_msgTypes[15]
+	mi := &file_head_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1683,7 @@ func (x *LeftOut) String() string {
 func (*LeftOut) ProtoMessage() {}
 
 func (x *LeftOut) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[15]
+	mi := &file_head_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +1696,7 @@ func (x *LeftOut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeftOut.ProtoReflect.Descriptor instead.
 func (*LeftOut) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{15}
+	return file_head_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LeftOut) GetHost() string {
@@ -1663,7 +1740,7 @@ type SeedListRef struct {
 
 func (x *SeedListRef) Reset() {
 	*x = SeedListRef{}
-	mi := &file_head_proto_msgTypes[16]
+	mi := &file_head_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1752,7 @@ func (x *SeedListRef) String() string {
 func (*SeedListRef) ProtoMessage() {}
 
 func (x *SeedListRef) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[16]
+	mi := &file_head_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1765,7 @@ func (x *SeedListRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedListRef.ProtoReflect.Descriptor instead.
 func (*SeedListRef) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{16}
+	return file_head_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SeedListRef) GetId() string {
@@ -1732,7 +1809,7 @@ type Warning struct {
 
 func (x *Warning) Reset() {
 	*x = Warning{}
-	mi := &file_head_proto_msgTypes[17]
+	mi := &file_head_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1744,7 +1821,7 @@ func (x *Warning) String() string {
 func (*Warning) ProtoMessage() {}
 
 func (x *Warning) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[17]
+	mi := &file_head_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1757,7 +1834,7 @@ func (x *Warning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Warning.ProtoReflect.Descriptor instead.
 func (*Warning) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{17}
+	return file_head_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Warning) GetCode() string {
@@ -1799,7 +1876,7 @@ type Log struct {
 
 func (x *Log) Reset() {
 	*x = Log{}
-	mi := &file_head_proto_msgTypes[18]
+	mi := &file_head_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +1888,7 @@ func (x *Log) String() string {
 func (*Log) ProtoMessage() {}
 
 func (x *Log) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[18]
+	mi := &file_head_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +1901,7 @@ func (x *Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Log.ProtoReflect.Descriptor instead.
 func (*Log) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{18}
+	return file_head_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Log) GetEntries() []*LogEntry {
@@ -1866,7 +1943,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_head_proto_msgTypes[19]
+	mi := &file_head_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +1955,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[19]
+	mi := &file_head_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +1968,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{19}
+	return file_head_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LogEntry) GetSequence() int64 {
@@ -2056,7 +2133,7 @@ type AdoptedPart struct {
 
 func (x *AdoptedPart) Reset() {
 	*x = AdoptedPart{}
-	mi := &file_head_proto_msgTypes[20]
+	mi := &file_head_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2145,7 @@ func (x *AdoptedPart) String() string {
 func (*AdoptedPart) ProtoMessage() {}
 
 func (x *AdoptedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[20]
+	mi := &file_head_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2158,7 @@ func (x *AdoptedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptedPart.ProtoReflect.Descriptor instead.
 func (*AdoptedPart) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{20}
+	return file_head_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AdoptedPart) GetNumber() int32 {
@@ -2147,7 +2224,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_head_proto_msgTypes[21]
+	mi := &file_head_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2159,7 +2236,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[21]
+	mi := &file_head_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2172,7 +2249,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{21}
+	return file_head_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Sweep) GetFrom() int64 {
@@ -2255,7 +2332,7 @@ type HeldLinks struct {
 
 func (x *HeldLinks) Reset() {
 	*x = HeldLinks{}
-	mi := &file_head_proto_msgTypes[22]
+	mi := &file_head_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2267,7 +2344,7 @@ func (x *HeldLinks) String() string {
 func (*HeldLinks) ProtoMessage() {}
 
 func (x *HeldLinks) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[22]
+	mi := &file_head_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2280,7 +2357,7 @@ func (x *HeldLinks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldLinks.ProtoReflect.Descriptor instead.
 func (*HeldLinks) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{22}
+	return file_head_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HeldLinks) GetPages() []*HeldPage {
@@ -2304,7 +2381,7 @@ type HeldPage struct {
 
 func (x *HeldPage) Reset() {
 	*x = HeldPage{}
-	mi := &file_head_proto_msgTypes[23]
+	mi := &file_head_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2316,7 +2393,7 @@ func (x *HeldPage) String() string {
 func (*HeldPage) ProtoMessage() {}
 
 func (x *HeldPage) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[23]
+	mi := &file_head_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2329,7 +2406,7 @@ func (x *HeldPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldPage.ProtoReflect.Descriptor instead.
 func (*HeldPage) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{23}
+	return file_head_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *HeldPage) GetUrl() string {
@@ -2391,7 +2468,7 @@ type Renders struct {
 
 func (x *Renders) Reset() {
 	*x = Renders{}
-	mi := &file_head_proto_msgTypes[24]
+	mi := &file_head_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2403,7 +2480,7 @@ func (x *Renders) String() string {
 func (*Renders) ProtoMessage() {}
 
 func (x *Renders) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[24]
+	mi := &file_head_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2416,7 +2493,7 @@ func (x *Renders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renders.ProtoReflect.Descriptor instead.
 func (*Renders) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{24}
+	return file_head_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Renders) GetPages() []*RenderPage {
@@ -2489,7 +2566,7 @@ type RenderClass struct {
 
 func (x *RenderClass) Reset() {
 	*x = RenderClass{}
-	mi := &file_head_proto_msgTypes[25]
+	mi := &file_head_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2501,7 +2578,7 @@ func (x *RenderClass) String() string {
 func (*RenderClass) ProtoMessage() {}
 
 func (x *RenderClass) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[25]
+	mi := &file_head_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2514,7 +2591,7 @@ func (x *RenderClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenderClass.ProtoReflect.Descriptor instead.
 func (*RenderClass) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{25}
+	return file_head_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RenderClass) GetKey() uint64 {
@@ -2563,7 +2640,7 @@ type SpilledPages struct {
 
 func (x *SpilledPages) Reset() {
 	*x = SpilledPages{}
-	mi := &file_head_proto_msgTypes[26]
+	mi := &file_head_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2575,7 +2652,7 @@ func (x *SpilledPages) String() string {
 func (*SpilledPages) ProtoMessage() {}
 
 func (x *SpilledPages) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[26]
+	mi := &file_head_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2588,7 +2665,7 @@ func (x *SpilledPages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpilledPages.ProtoReflect.Descriptor instead.
 func (*SpilledPages) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{26}
+	return file_head_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SpilledPages) GetRef() *Ref {
@@ -2636,7 +2713,7 @@ type RenderPage struct {
 
 func (x *RenderPage) Reset() {
 	*x = RenderPage{}
-	mi := &file_head_proto_msgTypes[27]
+	mi := &file_head_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2648,7 +2725,7 @@ func (x *RenderPage) String() string {
 func (*RenderPage) ProtoMessage() {}
 
 func (x *RenderPage) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[27]
+	mi := &file_head_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2661,7 +2738,7 @@ func (x *RenderPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenderPage.ProtoReflect.Descriptor instead.
 func (*RenderPage) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{27}
+	return file_head_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RenderPage) GetUrl() string {
@@ -2824,7 +2901,7 @@ type Redirects struct {
 
 func (x *Redirects) Reset() {
 	*x = Redirects{}
-	mi := &file_head_proto_msgTypes[28]
+	mi := &file_head_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2836,7 +2913,7 @@ func (x *Redirects) String() string {
 func (*Redirects) ProtoMessage() {}
 
 func (x *Redirects) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[28]
+	mi := &file_head_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2849,7 +2926,7 @@ func (x *Redirects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirects.ProtoReflect.Descriptor instead.
 func (*Redirects) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{28}
+	return file_head_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Redirects) GetAwaited() []uint64 {
@@ -2893,7 +2970,7 @@ type SiteCookies struct {
 
 func (x *SiteCookies) Reset() {
 	*x = SiteCookies{}
-	mi := &file_head_proto_msgTypes[29]
+	mi := &file_head_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2905,7 +2982,7 @@ func (x *SiteCookies) String() string {
 func (*SiteCookies) ProtoMessage() {}
 
 func (x *SiteCookies) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[29]
+	mi := &file_head_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2918,7 +2995,7 @@ func (x *SiteCookies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteCookies.ProtoReflect.Descriptor instead.
 func (*SiteCookies) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{29}
+	return file_head_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SiteCookies) GetSite() string {
@@ -2967,7 +3044,7 @@ type Cookie struct {
 
 func (x *Cookie) Reset() {
 	*x = Cookie{}
-	mi := &file_head_proto_msgTypes[30]
+	mi := &file_head_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2979,7 +3056,7 @@ func (x *Cookie) String() string {
 func (*Cookie) ProtoMessage() {}
 
 func (x *Cookie) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[30]
+	mi := &file_head_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2992,7 +3069,7 @@ func (x *Cookie) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cookie.ProtoReflect.Descriptor instead.
 func (*Cookie) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{30}
+	return file_head_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Cookie) GetName() string {
@@ -3071,7 +3148,7 @@ type HostHistory struct {
 
 func (x *HostHistory) Reset() {
 	*x = HostHistory{}
-	mi := &file_head_proto_msgTypes[31]
+	mi := &file_head_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3083,7 +3160,7 @@ func (x *HostHistory) String() string {
 func (*HostHistory) ProtoMessage() {}
 
 func (x *HostHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[31]
+	mi := &file_head_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3096,7 +3173,7 @@ func (x *HostHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostHistory.ProtoReflect.Descriptor instead.
 func (*HostHistory) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{31}
+	return file_head_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *HostHistory) GetAnswered() []uint64 {
@@ -3140,7 +3217,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_head_proto_msgTypes[32]
+	mi := &file_head_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3152,7 +3229,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[32]
+	mi := &file_head_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3165,7 +3242,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{32}
+	return file_head_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Control) GetUrl() string {
@@ -3215,7 +3292,7 @@ type Tries struct {
 
 func (x *Tries) Reset() {
 	*x = Tries{}
-	mi := &file_head_proto_msgTypes[33]
+	mi := &file_head_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3227,7 +3304,7 @@ func (x *Tries) String() string {
 func (*Tries) ProtoMessage() {}
 
 func (x *Tries) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[33]
+	mi := &file_head_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3240,7 +3317,7 @@ func (x *Tries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tries.ProtoReflect.Descriptor instead.
 func (*Tries) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{33}
+	return file_head_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Tries) GetSpent() int32 {
@@ -3340,7 +3417,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_head_proto_msgTypes[34]
+	mi := &file_head_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3352,7 +3429,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[34]
+	mi := &file_head_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3365,7 +3442,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{34}
+	return file_head_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Trouble) GetFailures() int32 {
@@ -3497,7 +3574,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_head_proto_msgTypes[35]
+	mi := &file_head_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3509,7 +3586,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[35]
+	mi := &file_head_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3522,7 +3599,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{35}
+	return file_head_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Span) GetStart() int64 {
@@ -3573,7 +3650,7 @@ type RobotsRules struct {
 
 func (x *RobotsRules) Reset() {
 	*x = RobotsRules{}
-	mi := &file_head_proto_msgTypes[36]
+	mi := &file_head_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3585,7 +3662,7 @@ func (x *RobotsRules) String() string {
 func (*RobotsRules) ProtoMessage() {}
 
 func (x *RobotsRules) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[36]
+	mi := &file_head_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3598,7 +3675,7 @@ func (x *RobotsRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RobotsRules.ProtoReflect.Descriptor instead.
 func (*RobotsRules) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{36}
+	return file_head_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RobotsRules) GetOrigin() string {
@@ -3655,7 +3732,7 @@ type SealedFile struct {
 
 func (x *SealedFile) Reset() {
 	*x = SealedFile{}
-	mi := &file_head_proto_msgTypes[37]
+	mi := &file_head_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3667,7 +3744,7 @@ func (x *SealedFile) String() string {
 func (*SealedFile) ProtoMessage() {}
 
 func (x *SealedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[37]
+	mi := &file_head_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3680,7 +3757,7 @@ func (x *SealedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedFile.ProtoReflect.Descriptor instead.
 func (*SealedFile) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{37}
+	return file_head_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SealedFile) GetObject() string {
@@ -3800,7 +3877,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_head_proto_msgTypes[38]
+	mi := &file_head_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3812,7 +3889,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[38]
+	mi := &file_head_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3825,7 +3902,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{38}
+	return file_head_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Layout) GetSpans() *Ref {
@@ -3859,7 +3936,7 @@ type Volume struct {
 
 func (x *Volume) Reset() {
 	*x = Volume{}
-	mi := &file_head_proto_msgTypes[39]
+	mi := &file_head_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3871,7 +3948,7 @@ func (x *Volume) String() string {
 func (*Volume) ProtoMessage() {}
 
 func (x *Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[39]
+	mi := &file_head_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3884,7 +3961,7 @@ func (x *Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volume.ProtoReflect.Descriptor instead.
 func (*Volume) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{39}
+	return file_head_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Volume) GetParts() []*SealedFile {
@@ -3905,7 +3982,7 @@ type Digests struct {
 
 func (x *Digests) Reset() {
 	*x = Digests{}
-	mi := &file_head_proto_msgTypes[40]
+	mi := &file_head_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3917,7 +3994,7 @@ func (x *Digests) String() string {
 func (*Digests) ProtoMessage() {}
 
 func (x *Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[40]
+	mi := &file_head_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3930,7 +4007,7 @@ func (x *Digests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digests.ProtoReflect.Descriptor instead.
 func (*Digests) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{40}
+	return file_head_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Digests) GetSha256() []byte {
@@ -3964,7 +4041,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_head_proto_msgTypes[41]
+	mi := &file_head_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3976,7 +4053,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[41]
+	mi := &file_head_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3989,7 +4066,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{41}
+	return file_head_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Manifest) GetCrawl() string {
@@ -4066,7 +4143,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_head_proto_msgTypes[42]
+	mi := &file_head_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4078,7 +4155,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[42]
+	mi := &file_head_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4091,7 +4168,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{42}
+	return file_head_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Reach) GetKind() string {
@@ -4168,7 +4245,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_head_proto_msgTypes[43]
+	mi := &file_head_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4180,7 +4257,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[43]
+	mi := &file_head_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4193,7 +4270,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{43}
+	return file_head_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Owner) GetTenant() string {
@@ -4225,7 +4302,7 @@ type Shelf struct {
 
 func (x *Shelf) Reset() {
 	*x = Shelf{}
-	mi := &file_head_proto_msgTypes[44]
+	mi := &file_head_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4237,7 +4314,7 @@ func (x *Shelf) String() string {
 func (*Shelf) ProtoMessage() {}
 
 func (x *Shelf) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[44]
+	mi := &file_head_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4250,7 +4327,7 @@ func (x *Shelf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shelf.ProtoReflect.Descriptor instead.
 func (*Shelf) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{44}
+	return file_head_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Shelf) GetRef() *Ref {
@@ -4299,7 +4376,7 @@ type BacklogNotes struct {
 
 func (x *BacklogNotes) Reset() {
 	*x = BacklogNotes{}
-	mi := &file_head_proto_msgTypes[45]
+	mi := &file_head_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4311,7 +4388,7 @@ func (x *BacklogNotes) String() string {
 func (*BacklogNotes) ProtoMessage() {}
 
 func (x *BacklogNotes) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[45]
+	mi := &file_head_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4324,7 +4401,7 @@ func (x *BacklogNotes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BacklogNotes.ProtoReflect.Descriptor instead.
 func (*BacklogNotes) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{45}
+	return file_head_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *BacklogNotes) GetDropped() []*HeldPage {
@@ -4352,7 +4429,7 @@ const file_head_proto_rawDesc = "" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\x03R\x06length\x12\x10\n" +
-	"\x03crc\x18\x04 \x01(\aR\x03crc\"\xcf\x04\n" +
+	"\x03crc\x18\x04 \x01(\aR\x03crc\"\xbb\x05\n" +
 	"\x04Head\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x14\n" +
@@ -4371,8 +4448,15 @@ const file_head_proto_rawDesc = "" +
 	"held_since\x18\x1b \x01(\x03R\theldSince\x12\x1a\n" +
 	"\bcounters\x18* \x01(\x05R\bcounters\x127\n" +
 	"\vunconcluded\x18) \x01(\v2\x15.fairshare.ConclusionR\vunconcluded\x12!\n" +
-	"\fbacklog_mark\x18n \x01(\tR\vbacklogMark\x12-\n" +
-	"\twitnessed\x18( \x01(\v2\x0f.fairshare.HeadR\twitnessed\"\xae\x01\n" +
+	"\fbacklog_mark\x18n \x01(\tR\vbacklogMark\x12\x19\n" +
+	"\adivided\x18\x8e\x02 \x01(\bR\adivided\x12-\n" +
+	"\abuckets\x18\x8f\x02 \x01(\v2\x12.fairshare.BucketsR\abuckets\x12 \n" +
+	"\vpart_tokens\x18\x90\x02 \x03(\x03R\n" +
+	"partTokens\x12-\n" +
+	"\twitnessed\x18( \x01(\v2\x0f.fairshare.HeadR\twitnessed\"1\n" +
+	"\aBuckets\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x05R\x05first\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\x05R\x03end\"\xae\x01\n" +
 	"\n" +
 	"Conclusion\x126\n" +
 	"\x05skips\x18\x01 \x03(\v2 .fairshare.Conclusion.SkipsEntryR\x05skips\x12.\n" +
@@ -4803,150 +4887,152 @@ func file_head_proto_rawDescGZIP() []byte {
 }
 
 var file_head_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_head_proto_goTypes = []any{
 	(HostStanding)(0),    // 0: fairshare.HostStanding
 	(Unsaved)(0),         // 1: fairshare.Unsaved
 	(*Ref)(nil),          // 2: fairshare.Ref
 	(*Head)(nil),         // 3: fairshare.Head
-	(*Conclusion)(nil),   // 4: fairshare.Conclusion
-	(*Gap)(nil),          // 5: fairshare.Gap
-	(*Losses)(nil),       // 6: fairshare.Losses
-	(*Position)(nil),     // 7: fairshare.Position
-	(*Import)(nil),       // 8: fairshare.Import
-	(*ImportList)(nil),   // 9: fairshare.ImportList
-	(*ImportFile)(nil),   // 10: fairshare.ImportFile
-	(*ImportRange)(nil),  // 11: fairshare.ImportRange
-	(*ImportCursor)(nil), // 12: fairshare.ImportCursor
-	(*Need)(nil),         // 13: fairshare.Need
-	(*LastRequest)(nil),  // 14: fairshare.LastRequest
-	(*Added)(nil),        // 15: fairshare.Added
-	(*OutsideHost)(nil),  // 16: fairshare.OutsideHost
-	(*LeftOut)(nil),      // 17: fairshare.LeftOut
-	(*SeedListRef)(nil),  // 18: fairshare.SeedListRef
-	(*Warning)(nil),      // 19: fairshare.Warning
-	(*Log)(nil),          // 20: fairshare.Log
-	(*LogEntry)(nil),     // 21: fairshare.LogEntry
-	(*AdoptedPart)(nil),  // 22: fairshare.AdoptedPart
-	(*Sweep)(nil),        // 23: fairshare.Sweep
-	(*HeldLinks)(nil),    // 24: fairshare.HeldLinks
-	(*HeldPage)(nil),     // 25: fairshare.HeldPage
-	(*Renders)(nil),      // 26: fairshare.Renders
-	(*RenderClass)(nil),  // 27: fairshare.RenderClass
-	(*SpilledPages)(nil), // 28: fairshare.SpilledPages
-	(*RenderPage)(nil),   // 29: fairshare.RenderPage
-	(*Redirects)(nil),    // 30: fairshare.Redirects
-	(*SiteCookies)(nil),  // 31: fairshare.SiteCookies
-	(*Cookie)(nil),       // 32: fairshare.Cookie
-	(*HostHistory)(nil),  // 33: fairshare.HostHistory
-	(*Control)(nil),      // 34: fairshare.Control
-	(*Tries)(nil),        // 35: fairshare.Tries
-	(*Trouble)(nil),      // 36: fairshare.Trouble
-	(*Span)(nil),         // 37: fairshare.Span
-	(*RobotsRules)(nil),  // 38: fairshare.RobotsRules
-	(*SealedFile)(nil),   // 39: fairshare.SealedFile
-	(*Layout)(nil),       // 40: fairshare.Layout
-	(*Volume)(nil),       // 41: fairshare.Volume
-	(*Digests)(nil),      // 42: fairshare.Digests
-	(*Manifest)(nil),     // 43: fairshare.Manifest
-	(*Reach)(nil),        // 44: fairshare.Reach
-	(*Owner)(nil),        // 45: fairshare.Owner
-	(*Shelf)(nil),        // 46: fairshare.Shelf
-	(*BacklogNotes)(nil), // 47: fairshare.BacklogNotes
-	nil,                  // 48: fairshare.Conclusion.SkipsEntry
-	nil,                  // 49: fairshare.Position.SkipsEntry
-	nil,                  // 50: fairshare.Position.TriesEntry
-	nil,                  // 51: fairshare.Position.ShallowerEntry
-	nil,                  // 52: fairshare.ImportFile.ChecksumsEntry
-	nil,                  // 53: fairshare.RenderClass.SoughtEntry
-	nil,                  // 54: fairshare.RenderClass.ValuesEntry
-	nil,                  // 55: fairshare.HostHistory.TroublesEntry
-	nil,                  // 56: fairshare.HostHistory.TriesEntry
-	(*PartState)(nil),    // 57: fairshare.PartState
-	(*Batch)(nil),        // 58: fairshare.Batch
+	(*Buckets)(nil),      // 4: fairshare.Buckets
+	(*Conclusion)(nil),   // 5: fairshare.Conclusion
+	(*Gap)(nil),          // 6: fairshare.Gap
+	(*Losses)(nil),       // 7: fairshare.Losses
+	(*Position)(nil),     // 8: fairshare.Position
+	(*Import)(nil),       // 9: fairshare.Import
+	(*ImportList)(nil),   // 10: fairshare.ImportList
+	(*ImportFile)(nil),   // 11: fairshare.ImportFile
+	(*ImportRange)(nil),  // 12: fairshare.ImportRange
+	(*ImportCursor)(nil), // 13: fairshare.ImportCursor
+	(*Need)(nil),         // 14: fairshare.Need
+	(*LastRequest)(nil),  // 15: fairshare.LastRequest
+	(*Added)(nil),        // 16: fairshare.Added
+	(*OutsideHost)(nil),  // 17: fairshare.OutsideHost
+	(*LeftOut)(nil),      // 18: fairshare.LeftOut
+	(*SeedListRef)(nil),  // 19: fairshare.SeedListRef
+	(*Warning)(nil),      // 20: fairshare.Warning
+	(*Log)(nil),          // 21: fairshare.Log
+	(*LogEntry)(nil),     // 22: fairshare.LogEntry
+	(*AdoptedPart)(nil),  // 23: fairshare.AdoptedPart
+	(*Sweep)(nil),        // 24: fairshare.Sweep
+	(*HeldLinks)(nil),    // 25: fairshare.HeldLinks
+	(*HeldPage)(nil),     // 26: fairshare.HeldPage
+	(*Renders)(nil),      // 27: fairshare.Renders
+	(*RenderClass)(nil),  // 28: fairshare.RenderClass
+	(*SpilledPages)(nil), // 29: fairshare.SpilledPages
+	(*RenderPage)(nil),   // 30: fairshare.RenderPage
+	(*Redirects)(nil),    // 31: fairshare.Redirects
+	(*SiteCookies)(nil),  // 32: fairshare.SiteCookies
+	(*Cookie)(nil),       // 33: fairshare.Cookie
+	(*HostHistory)(nil),  // 34: fairshare.HostHistory
+	(*Control)(nil),      // 35: fairshare.Control
+	(*Tries)(nil),        // 36: fairshare.Tries
+	(*Trouble)(nil),      // 37: fairshare.Trouble
+	(*Span)(nil),         // 38: fairshare.Span
+	(*RobotsRules)(nil),  // 39: fairshare.RobotsRules
+	(*SealedFile)(nil),   // 40: fairshare.SealedFile
+	(*Layout)(nil),       // 41: fairshare.Layout
+	(*Volume)(nil),       // 42: fairshare.Volume
+	(*Digests)(nil),      // 43: fairshare.Digests
+	(*Manifest)(nil),     // 44: fairshare.Manifest
+	(*Reach)(nil),        // 45: fairshare.Reach
+	(*Owner)(nil),        // 46: fairshare.Owner
+	(*Shelf)(nil),        // 47: fairshare.Shelf
+	(*BacklogNotes)(nil), // 48: fairshare.BacklogNotes
+	nil,                  // 49: fairshare.Conclusion.SkipsEntry
+	nil,                  // 50: fairshare.Position.SkipsEntry
+	nil,                  // 51: fairshare.Position.TriesEntry
+	nil,                  // 52: fairshare.Position.ShallowerEntry
+	nil,                  // 53: fairshare.ImportFile.ChecksumsEntry
+	nil,                  // 54: fairshare.RenderClass.SoughtEntry
+	nil,                  // 55: fairshare.RenderClass.ValuesEntry
+	nil,                  // 56: fairshare.HostHistory.TroublesEntry
+	nil,                  // 57: fairshare.HostHistory.TriesEntry
+	(*PartState)(nil),    // 58: fairshare.PartState
+	(*Batch)(nil),        // 59: fairshare.Batch
 }
 var file_head_proto_depIdxs = []int32{
-	7,  // 0: fairshare.Head.position:type_name -> fairshare.Position
-	6,  // 1: fairshare.Head.losses:type_name -> fairshare.Losses
-	5,  // 2: fairshare.Head.gaps:type_name -> fairshare.Gap
-	4,  // 3: fairshare.Head.unconcluded:type_name -> fairshare.Conclusion
-	3,  // 4: fairshare.Head.witnessed:type_name -> fairshare.Head
-	48, // 5: fairshare.Conclusion.skips:type_name -> fairshare.Conclusion.SkipsEntry
-	19, // 6: fairshare.Conclusion.warnings:type_name -> fairshare.Warning
-	49, // 7: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
-	2,  // 8: fairshare.Position.log:type_name -> fairshare.Ref
-	15, // 9: fairshare.Position.added:type_name -> fairshare.Added
-	50, // 10: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
-	19, // 11: fairshare.Position.warnings:type_name -> fairshare.Warning
-	14, // 12: fairshare.Position.last_request:type_name -> fairshare.LastRequest
-	16, // 13: fairshare.Position.outside:type_name -> fairshare.OutsideHost
-	17, // 14: fairshare.Position.left_out:type_name -> fairshare.LeftOut
-	13, // 15: fairshare.Position.needs:type_name -> fairshare.Need
-	1,  // 16: fairshare.Position.unsaved:type_name -> fairshare.Unsaved
-	51, // 17: fairshare.Position.shallower:type_name -> fairshare.Position.ShallowerEntry
-	19, // 18: fairshare.Position.unfinished:type_name -> fairshare.Warning
-	8,  // 19: fairshare.Position.import:type_name -> fairshare.Import
-	2,  // 20: fairshare.Import.list:type_name -> fairshare.Ref
-	10, // 21: fairshare.Import.open:type_name -> fairshare.ImportFile
-	2,  // 22: fairshare.ImportList.pages:type_name -> fairshare.Ref
-	10, // 23: fairshare.ImportList.files:type_name -> fairshare.ImportFile
-	52, // 24: fairshare.ImportFile.checksums:type_name -> fairshare.ImportFile.ChecksumsEntry
-	2,  // 25: fairshare.ImportFile.pieces:type_name -> fairshare.Ref
-	12, // 26: fairshare.ImportFile.cursor:type_name -> fairshare.ImportCursor
-	11, // 27: fairshare.ImportFile.passed:type_name -> fairshare.ImportRange
-	12, // 28: fairshare.ImportRange.after:type_name -> fairshare.ImportCursor
-	12, // 29: fairshare.ImportRange.through:type_name -> fairshare.ImportCursor
-	21, // 30: fairshare.Log.entries:type_name -> fairshare.LogEntry
-	46, // 31: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
-	37, // 32: fairshare.LogEntry.spans:type_name -> fairshare.Span
-	38, // 33: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
-	37, // 34: fairshare.LogEntry.moved:type_name -> fairshare.Span
-	37, // 35: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
-	46, // 36: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
-	33, // 37: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
-	31, // 38: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
-	30, // 39: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
-	26, // 40: fairshare.LogEntry.renders:type_name -> fairshare.Renders
-	24, // 41: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
-	47, // 42: fairshare.LogEntry.backlog_notes:type_name -> fairshare.BacklogNotes
-	23, // 43: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
-	57, // 44: fairshare.LogEntry.part:type_name -> fairshare.PartState
-	58, // 45: fairshare.LogEntry.outbox:type_name -> fairshare.Batch
-	22, // 46: fairshare.LogEntry.adopted:type_name -> fairshare.AdoptedPart
-	7,  // 47: fairshare.AdoptedPart.position:type_name -> fairshare.Position
-	57, // 48: fairshare.AdoptedPart.state:type_name -> fairshare.PartState
-	25, // 49: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
-	29, // 50: fairshare.Renders.pages:type_name -> fairshare.RenderPage
-	28, // 51: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
-	27, // 52: fairshare.Renders.classes:type_name -> fairshare.RenderClass
-	53, // 53: fairshare.RenderClass.sought:type_name -> fairshare.RenderClass.SoughtEntry
-	54, // 54: fairshare.RenderClass.values:type_name -> fairshare.RenderClass.ValuesEntry
-	2,  // 55: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
-	32, // 56: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
-	55, // 57: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
-	56, // 58: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
-	34, // 59: fairshare.HostHistory.controls:type_name -> fairshare.Control
-	0,  // 60: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
-	2,  // 61: fairshare.Span.ref:type_name -> fairshare.Ref
-	2,  // 62: fairshare.Span.entries:type_name -> fairshare.Ref
-	2,  // 63: fairshare.SealedFile.index:type_name -> fairshare.Ref
-	42, // 64: fairshare.SealedFile.digests:type_name -> fairshare.Digests
-	2,  // 65: fairshare.SealedFile.parts:type_name -> fairshare.Ref
-	40, // 66: fairshare.SealedFile.layout:type_name -> fairshare.Layout
-	2,  // 67: fairshare.Layout.spans:type_name -> fairshare.Ref
-	39, // 68: fairshare.Volume.parts:type_name -> fairshare.SealedFile
-	3,  // 69: fairshare.Manifest.head:type_name -> fairshare.Head
-	39, // 70: fairshare.Manifest.files:type_name -> fairshare.SealedFile
-	44, // 71: fairshare.Manifest.reach:type_name -> fairshare.Reach
-	2,  // 72: fairshare.Shelf.ref:type_name -> fairshare.Ref
-	25, // 73: fairshare.BacklogNotes.dropped:type_name -> fairshare.HeldPage
-	36, // 74: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
-	35, // 75: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
-	76, // [76:76] is the sub-list for method output_type
-	76, // [76:76] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	8,  // 0: fairshare.Head.position:type_name -> fairshare.Position
+	7,  // 1: fairshare.Head.losses:type_name -> fairshare.Losses
+	6,  // 2: fairshare.Head.gaps:type_name -> fairshare.Gap
+	5,  // 3: fairshare.Head.unconcluded:type_name -> fairshare.Conclusion
+	4,  // 4: fairshare.Head.buckets:type_name -> fairshare.Buckets
+	3,  // 5: fairshare.Head.witnessed:type_name -> fairshare.Head
+	49, // 6: fairshare.Conclusion.skips:type_name -> fairshare.Conclusion.SkipsEntry
+	20, // 7: fairshare.Conclusion.warnings:type_name -> fairshare.Warning
+	50, // 8: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
+	2,  // 9: fairshare.Position.log:type_name -> fairshare.Ref
+	16, // 10: fairshare.Position.added:type_name -> fairshare.Added
+	51, // 11: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
+	20, // 12: fairshare.Position.warnings:type_name -> fairshare.Warning
+	15, // 13: fairshare.Position.last_request:type_name -> fairshare.LastRequest
+	17, // 14: fairshare.Position.outside:type_name -> fairshare.OutsideHost
+	18, // 15: fairshare.Position.left_out:type_name -> fairshare.LeftOut
+	14, // 16: fairshare.Position.needs:type_name -> fairshare.Need
+	1,  // 17: fairshare.Position.unsaved:type_name -> fairshare.Unsaved
+	52, // 18: fairshare.Position.shallower:type_name -> fairshare.Position.ShallowerEntry
+	20, // 19: fairshare.Position.unfinished:type_name -> fairshare.Warning
+	9,  // 20: fairshare.Position.import:type_name -> fairshare.Import
+	2,  // 21: fairshare.Import.list:type_name -> fairshare.Ref
+	11, // 22: fairshare.Import.open:type_name -> fairshare.ImportFile
+	2,  // 23: fairshare.ImportList.pages:type_name -> fairshare.Ref
+	11, // 24: fairshare.ImportList.files:type_name -> fairshare.ImportFile
+	53, // 25: fairshare.ImportFile.checksums:type_name -> fairshare.ImportFile.ChecksumsEntry
+	2,  // 26: fairshare.ImportFile.pieces:type_name -> fairshare.Ref
+	13, // 27: fairshare.ImportFile.cursor:type_name -> fairshare.ImportCursor
+	12, // 28: fairshare.ImportFile.passed:type_name -> fairshare.ImportRange
+	13, // 29: fairshare.ImportRange.after:type_name -> fairshare.ImportCursor
+	13, // 30: fairshare.ImportRange.through:type_name -> fairshare.ImportCursor
+	22, // 31: fairshare.Log.entries:type_name -> fairshare.LogEntry
+	47, // 32: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
+	38, // 33: fairshare.LogEntry.spans:type_name -> fairshare.Span
+	39, // 34: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
+	38, // 35: fairshare.LogEntry.moved:type_name -> fairshare.Span
+	38, // 36: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
+	47, // 37: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
+	34, // 38: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
+	32, // 39: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
+	31, // 40: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
+	27, // 41: fairshare.LogEntry.renders:type_name -> fairshare.Renders
+	25, // 42: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
+	48, // 43: fairshare.LogEntry.backlog_notes:type_name -> fairshare.BacklogNotes
+	24, // 44: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
+	58, // 45: fairshare.LogEntry.part:type_name -> fairshare.PartState
+	59, // 46: fairshare.LogEntry.outbox:type_name -> fairshare.Batch
+	23, // 47: fairshare.LogEntry.adopted:type_name -> fairshare.AdoptedPart
+	8,  // 48: fairshare.AdoptedPart.position:type_name -> fairshare.Position
+	58, // 49: fairshare.AdoptedPart.state:type_name -> fairshare.PartState
+	26, // 50: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
+	30, // 51: fairshare.Renders.pages:type_name -> fairshare.RenderPage
+	29, // 52: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
+	28, // 53: fairshare.Renders.classes:type_name -> fairshare.RenderClass
+	54, // 54: fairshare.RenderClass.sought:type_name -> fairshare.RenderClass.SoughtEntry
+	55, // 55: fairshare.RenderClass.values:type_name -> fairshare.RenderClass.ValuesEntry
+	2,  // 56: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
+	33, // 57: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
+	56, // 58: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
+	57, // 59: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
+	35, // 60: fairshare.HostHistory.controls:type_name -> fairshare.Control
+	0,  // 61: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
+	2,  // 62: fairshare.Span.ref:type_name -> fairshare.Ref
+	2,  // 63: fairshare.Span.entries:type_name -> fairshare.Ref
+	2,  // 64: fairshare.SealedFile.index:type_name -> fairshare.Ref
+	43, // 65: fairshare.SealedFile.digests:type_name -> fairshare.Digests
+	2,  // 66: fairshare.SealedFile.parts:type_name -> fairshare.Ref
+	41, // 67: fairshare.SealedFile.layout:type_name -> fairshare.Layout
+	2,  // 68: fairshare.Layout.spans:type_name -> fairshare.Ref
+	40, // 69: fairshare.Volume.parts:type_name -> fairshare.SealedFile
+	3,  // 70: fairshare.Manifest.head:type_name -> fairshare.Head
+	40, // 71: fairshare.Manifest.files:type_name -> fairshare.SealedFile
+	45, // 72: fairshare.Manifest.reach:type_name -> fairshare.Reach
+	2,  // 73: fairshare.Shelf.ref:type_name -> fairshare.Ref
+	26, // 74: fairshare.BacklogNotes.dropped:type_name -> fairshare.HeldPage
+	37, // 75: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
+	36, // 76: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_head_proto_init() }
@@ -4961,7 +5047,7 @@ func file_head_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_head_proto_rawDesc), len(file_head_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   55,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

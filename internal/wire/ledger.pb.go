@@ -955,8 +955,11 @@ type Assignment struct {
 	Inherited      bool                   `protobuf:"varint,51,opt,name=inherited,proto3" json:"inherited,omitempty"`                                // its token is of an earlier epoch, so only a holder that has it already may use it
 	StandbyAddress string                 `protobuf:"bytes,60,opt,name=standby_address,json=standbyAddress,proto3" json:"standby_address,omitempty"` // of the head's standby
 	BackedUp       bool                   `protobuf:"varint,70,opt,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`                  // as in CommitResult
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In a divided crawl:
+	Parts         []*PartRange `protobuf:"bytes,270,rep,name=parts,proto3" json:"parts,omitempty"`                                    // all of them, in the order of their numbers
+	LimitVersion  int64        `protobuf:"varint,271,opt,name=limit_version,json=limitVersion,proto3" json:"limit_version,omitempty"` // as in CrawlRecord
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -1080,6 +1083,178 @@ func (x *Assignment) GetBackedUp() bool {
 	return false
 }
 
+func (x *Assignment) GetParts() []*PartRange {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *Assignment) GetLimitVersion() int64 {
+	if x != nil {
+		return x.LimitVersion
+	}
+	return 0
+}
+
+// PartRange says which buckets a part owns.
+type PartRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partition     string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Buckets       *Buckets               `protobuf:"bytes,2,opt,name=buckets,proto3" json:"buckets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartRange) Reset() {
+	*x = PartRange{}
+	mi := &file_ledger_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartRange) ProtoMessage() {}
+
+func (x *PartRange) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartRange.ProtoReflect.Descriptor instead.
+func (*PartRange) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *PartRange) GetPartition() string {
+	if x != nil {
+		return x.Partition
+	}
+	return ""
+}
+
+func (x *PartRange) GetBuckets() *Buckets {
+	if x != nil {
+		return x.Buckets
+	}
+	return nil
+}
+
+// HolderRequest asks who holds a partition. The answer may be out of date.
+type HolderRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partition     string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HolderRequest) Reset() {
+	*x = HolderRequest{}
+	mi := &file_ledger_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HolderRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HolderRequest) ProtoMessage() {}
+
+func (x *HolderRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HolderRequest.ProtoReflect.Descriptor instead.
+func (*HolderRequest) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *HolderRequest) GetPartition() string {
+	if x != nil {
+		return x.Partition
+	}
+	return ""
+}
+
+type HolderReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"` // empty if nobody does
+	Token         int64                  `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
+	Lease         string                 `protobuf:"bytes,3,opt,name=lease,proto3" json:"lease,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HolderReply) Reset() {
+	*x = HolderReply{}
+	mi := &file_ledger_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HolderReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HolderReply) ProtoMessage() {}
+
+func (x *HolderReply) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HolderReply.ProtoReflect.Descriptor instead.
+func (*HolderReply) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *HolderReply) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *HolderReply) GetToken() int64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *HolderReply) GetLease() string {
+	if x != nil {
+		return x.Lease
+	}
+	return ""
+}
+
 // CommitRequest advances each of its heads or not, independently of the others.
 // Sending it again is safe, and is the only way to learn what became of it.
 type CommitRequest struct {
@@ -1092,7 +1267,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1279,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1292,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CommitRequest) GetLease() string {
@@ -1143,23 +1318,26 @@ type Commit struct {
 	Position *Position `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
 	// The oldest generation among the objects that this commit newly names. It is
 	// rejected if that lies below the garbage collector's floor.
-	Generation    int64       `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
-	Ending        Ending      `protobuf:"varint,5,opt,name=ending,proto3,enum=fairshare.Ending" json:"ending,omitempty"`
-	Reason        string      `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`       // for FINISH and PAUSE
-	Version       int64       `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`    // FINISH and PAUSE act as RELEASE unless the assignment still has this version
-	Successor     string      `protobuf:"bytes,8,opt,name=successor,proto3" json:"successor,omitempty"` // the lease that should hold it next, if any. Until the RELEASE it is the standby
-	WantsStandby  bool        `protobuf:"varint,20,opt,name=wants_standby,json=wantsStandby,proto3" json:"wants_standby,omitempty"`
-	Epoch         int64       `protobuf:"varint,9,opt,name=epoch,proto3" json:"epoch,omitempty"`                           // of the last assignment whose head the holder has compared with its own commits
-	CatchesUp     bool        `protobuf:"varint,10,opt,name=catches_up,json=catchesUp,proto3" json:"catches_up,omitempty"` // an earlier epoch has accepted the position, so the head may be any number of commits behind
-	Slow          bool        `protobuf:"varint,25,opt,name=slow,proto3" json:"slow,omitempty"`                            // as in Head
-	Conclusion    *Conclusion `protobuf:"bytes,26,opt,name=conclusion,proto3" json:"conclusion,omitempty"`                 // with FINISH
+	Generation   int64       `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	Ending       Ending      `protobuf:"varint,5,opt,name=ending,proto3,enum=fairshare.Ending" json:"ending,omitempty"`
+	Reason       string      `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`       // for FINISH and PAUSE
+	Version      int64       `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`    // FINISH and PAUSE act as RELEASE unless the assignment still has this version
+	Successor    string      `protobuf:"bytes,8,opt,name=successor,proto3" json:"successor,omitempty"` // the lease that should hold it next, if any. Until the RELEASE it is the standby
+	WantsStandby bool        `protobuf:"varint,20,opt,name=wants_standby,json=wantsStandby,proto3" json:"wants_standby,omitempty"`
+	Epoch        int64       `protobuf:"varint,9,opt,name=epoch,proto3" json:"epoch,omitempty"`                           // of the last assignment whose head the holder has compared with its own commits
+	CatchesUp    bool        `protobuf:"varint,10,opt,name=catches_up,json=catchesUp,proto3" json:"catches_up,omitempty"` // an earlier epoch has accepted the position, so the head may be any number of commits behind
+	Slow         bool        `protobuf:"varint,25,opt,name=slow,proto3" json:"slow,omitempty"`                            // as in Head
+	Conclusion   *Conclusion `protobuf:"bytes,26,opt,name=conclusion,proto3" json:"conclusion,omitempty"`                 // with FINISH
+	// Of a part:
+	LimitVersion  int64 `protobuf:"varint,270,opt,name=limit_version,json=limitVersion,proto3" json:"limit_version,omitempty"` // under which its pages were granted. It may save none unless that is the assignment's
+	SealedBytes   int64 `protobuf:"varint,271,opt,name=sealed_bytes,json=sealedBytes,proto3" json:"sealed_bytes,omitempty"`    // how much of its archive the root has confirmed. The head's never falls
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1349,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1362,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Commit) GetCrawl() string {
@@ -1278,6 +1456,20 @@ func (x *Commit) GetConclusion() *Conclusion {
 	return nil
 }
 
+func (x *Commit) GetLimitVersion() int64 {
+	if x != nil {
+		return x.LimitVersion
+	}
+	return 0
+}
+
+func (x *Commit) GetSealedBytes() int64 {
+	if x != nil {
+		return x.SealedBytes
+	}
+	return 0
+}
+
 type CommitReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Results       []*CommitResult        `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"` // one for each commit, in order
@@ -1287,7 +1479,7 @@ type CommitReply struct {
 
 func (x *CommitReply) Reset() {
 	*x = CommitReply{}
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1491,7 @@ func (x *CommitReply) String() string {
 func (*CommitReply) ProtoMessage() {}
 
 func (x *CommitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1504,7 @@ func (x *CommitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitReply.ProtoReflect.Descriptor instead.
 func (*CommitReply) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CommitReply) GetResults() []*CommitResult {
@@ -1344,7 +1536,7 @@ type CommitResult struct {
 
 func (x *CommitResult) Reset() {
 	*x = CommitResult{}
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1548,7 @@ func (x *CommitResult) String() string {
 func (*CommitResult) ProtoMessage() {}
 
 func (x *CommitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1561,7 @@ func (x *CommitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResult.ProtoReflect.Descriptor instead.
 func (*CommitResult) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CommitResult) GetRejected() bool {
@@ -1447,7 +1639,7 @@ type Recollections struct {
 
 func (x *Recollections) Reset() {
 	*x = Recollections{}
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1651,7 @@ func (x *Recollections) String() string {
 func (*Recollections) ProtoMessage() {}
 
 func (x *Recollections) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1664,7 @@ func (x *Recollections) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollections.ProtoReflect.Descriptor instead.
 func (*Recollections) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Recollections) GetGroup() uint64 {
@@ -1510,7 +1702,7 @@ type Recollection struct {
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1714,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1727,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Recollection) GetCrawl() string {
@@ -1664,7 +1856,7 @@ const file_ledger_proto_rawDesc = "" +
 	"WatchReply\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12/\n" +
 	"\achanged\x18\x02 \x03(\v2\x15.fairshare.AssignmentR\achanged\x12\x18\n" +
-	"\aremoved\x18\x03 \x03(\tR\aremoved\"\x97\x03\n" +
+	"\aremoved\x18\x03 \x03(\tR\aremoved\"\xea\x03\n" +
 	"\n" +
 	"Assignment\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x18\n" +
@@ -1679,10 +1871,21 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05epoch\x182 \x01(\x03R\x05epoch\x12\x1c\n" +
 	"\tinherited\x183 \x01(\bR\tinherited\x12'\n" +
 	"\x0fstandby_address\x18< \x01(\tR\x0estandbyAddress\x12\x1b\n" +
-	"\tbacked_up\x18F \x01(\bR\bbackedUp\"R\n" +
+	"\tbacked_up\x18F \x01(\bR\bbackedUp\x12+\n" +
+	"\x05parts\x18\x8e\x02 \x03(\v2\x14.fairshare.PartRangeR\x05parts\x12$\n" +
+	"\rlimit_version\x18\x8f\x02 \x01(\x03R\flimitVersion\"W\n" +
+	"\tPartRange\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\tR\tpartition\x12,\n" +
+	"\abuckets\x18\x02 \x01(\v2\x12.fairshare.BucketsR\abuckets\"-\n" +
+	"\rHolderRequest\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\tR\tpartition\"S\n" +
+	"\vHolderReply\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\x03R\x05token\x12\x14\n" +
+	"\x05lease\x18\x03 \x01(\tR\x05lease\"R\n" +
 	"\rCommitRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12+\n" +
-	"\acommits\x18\x02 \x03(\v2\x11.fairshare.CommitR\acommits\"\xa5\x03\n" +
+	"\acommits\x18\x02 \x03(\v2\x11.fairshare.CommitR\acommits\"\xef\x03\n" +
 	"\x06Commit\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x03R\x05token\x12/\n" +
@@ -1702,7 +1905,9 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04slow\x18\x19 \x01(\bR\x04slow\x125\n" +
 	"\n" +
 	"conclusion\x18\x1a \x01(\v2\x15.fairshare.ConclusionR\n" +
-	"conclusion\"@\n" +
+	"conclusion\x12$\n" +
+	"\rlimit_version\x18\x8e\x02 \x01(\x03R\flimitVersion\x12\"\n" +
+	"\fsealed_bytes\x18\x8f\x02 \x01(\x03R\vsealedBytes\"@\n" +
 	"\vCommitReply\x121\n" +
 	"\aresults\x18\x01 \x03(\v2\x17.fairshare.CommitResultR\aresults\"\x94\x02\n" +
 	"\fCommitResult\x12\x1a\n" +
@@ -1746,7 +1951,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_ledger_proto_goTypes = []any{
 	(Ending)(0),               // 0: fairshare.Ending
 	(*Lease)(nil),             // 1: fairshare.Lease
@@ -1763,49 +1968,55 @@ var file_ledger_proto_goTypes = []any{
 	(*AssignmentVersion)(nil), // 12: fairshare.AssignmentVersion
 	(*WatchReply)(nil),        // 13: fairshare.WatchReply
 	(*Assignment)(nil),        // 14: fairshare.Assignment
-	(*CommitRequest)(nil),     // 15: fairshare.CommitRequest
-	(*Commit)(nil),            // 16: fairshare.Commit
-	(*CommitReply)(nil),       // 17: fairshare.CommitReply
-	(*CommitResult)(nil),      // 18: fairshare.CommitResult
-	(*Recollections)(nil),     // 19: fairshare.Recollections
-	(*Recollection)(nil),      // 20: fairshare.Recollection
-	nil,                       // 21: fairshare.RenewRequest.HeldEntry
-	nil,                       // 22: fairshare.RenewReply.NewerEntry
-	nil,                       // 23: fairshare.WatchRequest.KnownEntry
-	(*Head)(nil),              // 24: fairshare.Head
-	(*Owner)(nil),             // 25: fairshare.Owner
-	(*SeedListRef)(nil),       // 26: fairshare.SeedListRef
-	(*Position)(nil),          // 27: fairshare.Position
-	(*Conclusion)(nil),        // 28: fairshare.Conclusion
-	(*Gap)(nil),               // 29: fairshare.Gap
+	(*PartRange)(nil),         // 15: fairshare.PartRange
+	(*HolderRequest)(nil),     // 16: fairshare.HolderRequest
+	(*HolderReply)(nil),       // 17: fairshare.HolderReply
+	(*CommitRequest)(nil),     // 18: fairshare.CommitRequest
+	(*Commit)(nil),            // 19: fairshare.Commit
+	(*CommitReply)(nil),       // 20: fairshare.CommitReply
+	(*CommitResult)(nil),      // 21: fairshare.CommitResult
+	(*Recollections)(nil),     // 22: fairshare.Recollections
+	(*Recollection)(nil),      // 23: fairshare.Recollection
+	nil,                       // 24: fairshare.RenewRequest.HeldEntry
+	nil,                       // 25: fairshare.RenewReply.NewerEntry
+	nil,                       // 26: fairshare.WatchRequest.KnownEntry
+	(*Head)(nil),              // 27: fairshare.Head
+	(*Owner)(nil),             // 28: fairshare.Owner
+	(*SeedListRef)(nil),       // 29: fairshare.SeedListRef
+	(*Buckets)(nil),           // 30: fairshare.Buckets
+	(*Position)(nil),          // 31: fairshare.Position
+	(*Conclusion)(nil),        // 32: fairshare.Conclusion
+	(*Gap)(nil),               // 33: fairshare.Gap
 }
 var file_ledger_proto_depIdxs = []int32{
 	2,  // 0: fairshare.Lease.cell:type_name -> fairshare.Cell
 	1,  // 1: fairshare.RenewRequest.lease:type_name -> fairshare.Lease
-	21, // 2: fairshare.RenewRequest.held:type_name -> fairshare.RenewRequest.HeldEntry
-	22, // 3: fairshare.RenewReply.newer:type_name -> fairshare.RenewReply.NewerEntry
-	23, // 4: fairshare.WatchRequest.known:type_name -> fairshare.WatchRequest.KnownEntry
+	24, // 2: fairshare.RenewRequest.held:type_name -> fairshare.RenewRequest.HeldEntry
+	25, // 3: fairshare.RenewReply.newer:type_name -> fairshare.RenewReply.NewerEntry
+	26, // 4: fairshare.WatchRequest.known:type_name -> fairshare.WatchRequest.KnownEntry
 	14, // 5: fairshare.WatchReply.changed:type_name -> fairshare.Assignment
-	24, // 6: fairshare.Assignment.head:type_name -> fairshare.Head
-	25, // 7: fairshare.Assignment.owner:type_name -> fairshare.Owner
-	26, // 8: fairshare.Assignment.lists:type_name -> fairshare.SeedListRef
-	16, // 9: fairshare.CommitRequest.commits:type_name -> fairshare.Commit
-	27, // 10: fairshare.Commit.position:type_name -> fairshare.Position
-	0,  // 11: fairshare.Commit.ending:type_name -> fairshare.Ending
-	28, // 12: fairshare.Commit.conclusion:type_name -> fairshare.Conclusion
-	18, // 13: fairshare.CommitReply.results:type_name -> fairshare.CommitResult
-	29, // 14: fairshare.CommitResult.gaps:type_name -> fairshare.Gap
-	20, // 15: fairshare.Recollections.crawls:type_name -> fairshare.Recollection
-	24, // 16: fairshare.Recollection.head:type_name -> fairshare.Head
-	24, // 17: fairshare.Recollection.last:type_name -> fairshare.Head
-	24, // 18: fairshare.Recollection.at_stop:type_name -> fairshare.Head
-	12, // 19: fairshare.RenewRequest.HeldEntry.value:type_name -> fairshare.AssignmentVersion
-	12, // 20: fairshare.WatchRequest.KnownEntry.value:type_name -> fairshare.AssignmentVersion
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	27, // 6: fairshare.Assignment.head:type_name -> fairshare.Head
+	28, // 7: fairshare.Assignment.owner:type_name -> fairshare.Owner
+	29, // 8: fairshare.Assignment.lists:type_name -> fairshare.SeedListRef
+	15, // 9: fairshare.Assignment.parts:type_name -> fairshare.PartRange
+	30, // 10: fairshare.PartRange.buckets:type_name -> fairshare.Buckets
+	19, // 11: fairshare.CommitRequest.commits:type_name -> fairshare.Commit
+	31, // 12: fairshare.Commit.position:type_name -> fairshare.Position
+	0,  // 13: fairshare.Commit.ending:type_name -> fairshare.Ending
+	32, // 14: fairshare.Commit.conclusion:type_name -> fairshare.Conclusion
+	21, // 15: fairshare.CommitReply.results:type_name -> fairshare.CommitResult
+	33, // 16: fairshare.CommitResult.gaps:type_name -> fairshare.Gap
+	23, // 17: fairshare.Recollections.crawls:type_name -> fairshare.Recollection
+	27, // 18: fairshare.Recollection.head:type_name -> fairshare.Head
+	27, // 19: fairshare.Recollection.last:type_name -> fairshare.Head
+	27, // 20: fairshare.Recollection.at_stop:type_name -> fairshare.Head
+	12, // 21: fairshare.RenewRequest.HeldEntry.value:type_name -> fairshare.AssignmentVersion
+	12, // 22: fairshare.WatchRequest.KnownEntry.value:type_name -> fairshare.AssignmentVersion
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -1820,7 +2031,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

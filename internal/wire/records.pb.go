@@ -40,13 +40,14 @@ type CrawlRecord struct {
 	Info      []byte                 `protobuf:"bytes,30,opt,name=info,proto3" json:"info,omitempty"` // further fields of its warcinfo records. They fix its records' offsets, so they never change
 	// The seeds that lie in the store, in order. Adding a list drops those that the crawl has read.
 	Lists         []*SeedListRef `protobuf:"bytes,40,rep,name=lists,proto3" json:"lists,omitempty"`
-	Schedule      string         `protobuf:"bytes,50,opt,name=schedule,proto3" json:"schedule,omitempty"`                         // that made it, if any
-	Due           int64          `protobuf:"varint,51,opt,name=due,proto3" json:"due,omitempty"`                                  // the time of that run
-	CreatedBy     string         `protobuf:"bytes,60,opt,name=created_by,json=createdBy,proto3" json:"created_by,omitempty"`      // the name of a token; empty before format 8
-	Collection    string         `protobuf:"bytes,70,opt,name=collection,proto3" json:"collection,omitempty"`                     // the id of the one that its spec names, which may have been deleted
-	Cancelling    bool           `protobuf:"varint,90,opt,name=cancelling,proto3" json:"cancelling,omitempty"`                    // its holder is to stop and count its links, and its release then cancels it
-	YieldToken    int64          `protobuf:"varint,168,opt,name=yield_token,json=yieldToken,proto3" json:"yield_token,omitempty"` // the holder with this token is to release it, so that deleted crawls need not wait for it
-	YieldAsked    int64          `protobuf:"varint,169,opt,name=yield_asked,json=yieldAsked,proto3" json:"yield_asked,omitempty"` // when that was asked
+	Schedule      string         `protobuf:"bytes,50,opt,name=schedule,proto3" json:"schedule,omitempty"`                               // that made it, if any
+	Due           int64          `protobuf:"varint,51,opt,name=due,proto3" json:"due,omitempty"`                                        // the time of that run
+	CreatedBy     string         `protobuf:"bytes,60,opt,name=created_by,json=createdBy,proto3" json:"created_by,omitempty"`            // the name of a token; empty before format 8
+	Collection    string         `protobuf:"bytes,70,opt,name=collection,proto3" json:"collection,omitempty"`                           // the id of the one that its spec names, which may have been deleted
+	Cancelling    bool           `protobuf:"varint,90,opt,name=cancelling,proto3" json:"cancelling,omitempty"`                          // its holder is to stop and count its links, and its release then cancels it
+	YieldToken    int64          `protobuf:"varint,168,opt,name=yield_token,json=yieldToken,proto3" json:"yield_token,omitempty"`       // the holder with this token is to release it, so that deleted crawls need not wait for it
+	YieldAsked    int64          `protobuf:"varint,169,opt,name=yield_asked,json=yieldAsked,proto3" json:"yield_asked,omitempty"`       // when that was asked
+	LimitVersion  int64          `protobuf:"varint,270,opt,name=limit_version,json=limitVersion,proto3" json:"limit_version,omitempty"` // of a divided crawl: it grows whenever max_pages is lowered, which voids all grants of pages
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,6 +232,13 @@ func (x *CrawlRecord) GetYieldToken() int64 {
 func (x *CrawlRecord) GetYieldAsked() int64 {
 	if x != nil {
 		return x.YieldAsked
+	}
+	return 0
+}
+
+func (x *CrawlRecord) GetLimitVersion() int64 {
+	if x != nil {
+		return x.LimitVersion
 	}
 	return 0
 }
@@ -2677,7 +2685,7 @@ var File_records_proto protoreflect.FileDescriptor
 const file_records_proto_rawDesc = "" +
 	"\n" +
 	"\rrecords.proto\x12\tfairshare\x1a\x10collection.proto\x1a\n" +
-	"head.proto\x1a\fledger.proto\"\xf8\x04\n" +
+	"head.proto\x1a\fledger.proto\"\x9e\x05\n" +
 	"\vCrawlRecord\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
@@ -2708,7 +2716,8 @@ const file_records_proto_rawDesc = "" +
 	"\vyield_token\x18\xa8\x01 \x01(\x03R\n" +
 	"yieldToken\x12 \n" +
 	"\vyield_asked\x18\xa9\x01 \x01(\x03R\n" +
-	"yieldAsked\"n\n" +
+	"yieldAsked\x12$\n" +
+	"\rlimit_version\x18\x8e\x02 \x01(\x03R\flimitVersion\"n\n" +
 	"\tSuspicion\x12\x18\n" +
 	"\astrikes\x18\x01 \x01(\x05R\astrikes\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x14\n" +

@@ -153,7 +153,7 @@ func (s *straySweeper) sweepRunning(ctx context.Context, folders map[string][]st
 		}
 	}
 	_, err = forEach(ctx, s.cfg, s.cfg.Term.AwaitBackup, listed, func(ctx context.Context, id string, root ledger.Root) error {
-		orphans, err := archive.Uncommitted(ctx, s.cfg.Store, archive.Manifest{Head: root.Head, Files: root.Files}, root.Floor, folders[id])
+		orphans, err := archive.Uncommitted(ctx, s.cfg.Store, archive.Manifest{Head: root.Head, Files: root.Files}, root.Floor, folders[id], root.Parts...)
 		return errors.Join(err, deleteAll(ctx, s.cfg.Store, orphans))
 	})
 	return err

@@ -147,6 +147,7 @@ type Admission struct {
 	dryRun func(func(*Admission) error) error
 
 	// What it needs.
+	config     Config
 	backup     *Backup
 	footprints *footprints
 	keys       *keyIndex
@@ -196,7 +197,7 @@ func (s *State) Admit(t *Tx, admit func(*Admission)) {
 	a := &Admission{
 		t: t, hidden: s.Crawls.hiddenStops(), moved: map[string]bool{}, byTenant: map[string]*account{},
 
-		backup: s.Backup, footprints: s.footprints, keys: s.keys, requests: s.Requests, accounts: s.Accounts,
+		config: s.config, backup: s.Backup, footprints: s.footprints, keys: s.keys, requests: s.Requests, accounts: s.Accounts,
 		catalog: s.Catalog, collections: s.Collections, crawls: s.Crawls, queue: s.Queue, schedules: s.Schedules,
 		seedLists: s.SeedLists, storage: s.Storage, webhooks: s.Webhooks, workers: s.Workers,
 	}

@@ -43,6 +43,7 @@ func (s *Backup) hasInheritedToken(head *wire.Head) bool {
 //
 // A head keeps its token, so that its holder can go on: see Workers.commit. Users have been shown no later token,
 // since they see only backed-up ones. The exception is a crawl that has yet to commit, which therefore gets a new one.
+// So does each partition of a divided crawl: if one holder went on, it might rely on commits that another has lost.
 func PrepareHeads(values map[string][]byte, epoch int64) error {
 	for key, value := range values {
 		if kindOf(key) != keyHead {
@@ -50,11 +51,11 @@ func PrepareHeads(values map[string][]byte, epoch int64) error {
 		}
 		var head wire.Head
 		var record wire.CrawlRecord
-		err := errors.Join(proto.Unmarshal(value, &head), proto.Unmarshal(values[keyCrawl+key[len(keyHead):]], &record))
+		err := errors.Join(proto.Unmarshal(value, &head), proto.Unmarshal(values[keyCrawl+wire.PartitionID(key[len(keyHead):]).Crawl()], &record))
 		if err != nil {
 			return fmt.Errorf("key %s: %w", key, err)
 		}
-		if crawl.State(record.State).Ended() || head.Position.GetSequence() > 0 {
+		if divided := head.Divided || head.Buckets != nil; crawl.State(record.State).Ended() || head.Position.GetSequence() > 0 && !divided {
 			continue
 		}
 		head.Token = max(head.Token+1, firstToken(epoch))

@@ -31,7 +31,7 @@ func (s *Crawls) cancel(t *Tx, c *crawlState, head *wire.Head) {
 	record.State, record.Reason, record.Finished = string(crawl.Cancelled), "", t.env.Now.UnixNano()
 	head.Holder, head.Standby, head.Copies = "", "", nil
 	head.Token++
-	if head.Position.GetCountsLate() && record.Suspicion == nil { // A suspect would run outside a cell.
+	if head.Position.GetCountsLate() && record.Suspicion == nil && !c.isDivided() { // A suspect would run outside a cell.
 		head.Counters = maxCounters
 	}
 	s.putCrawl(t, c.id, record, head)
@@ -41,7 +41,7 @@ func (s *Crawls) cancel(t *Tx, c *crawlState, head *wire.Head) {
 // holder then stops and counts them, as for a suspension, and the crawl is cancelled when it is released.
 func (s *Crawls) BeginCancel(t *Tx, id string) error {
 	c, err := s.unended(t, id)
-	if err != nil || c.head.Holder == "" || !c.head.Position.GetCountsLate() {
+	if err != nil || c.head.Holder == "" || !c.head.Position.GetCountsLate() || c.isDivided() {
 		return s.Cancel(t, id)
 	}
 	if !c.record.Cancelling {

@@ -28,19 +28,26 @@ func (s *Workers) Commit(t *Tx, leaseID string, commits []*wire.Commit, results 
 		return
 	}
 	t.depend(keyGenerations)
-	for i := 0; i < len(commits) && !t.Full(); i++ {
+	for i := 0; i < len(commits) && !t.Full() && !changesRecordOf(t, commits[i]); i++ {
 		results[i] = s.commit(t, lease, commits[i])
-		results[i].BackedUp = s.backup.hasCrawl(commits[i].Crawl)
+		results[i].BackedUp = s.backup.hasCrawl(wire.PartitionID(commits[i].Crawl).Crawl())
 	}
 	if renew && !lease.Dismissed {
 		t.touch(keyRenewal + leaseID)
 	}
 }
 
+// changesRecordOf reports whether a commit must wait for the next decision. A part that pauses its crawl writes the record and
+// the root's head, and no transaction may write a key twice.
+func changesRecordOf(t *Tx, commit *wire.Commit) bool {
+	id := wire.PartitionID(commit.Crawl)
+	return (!id.IsPart() || commit.Ending == wire.Ending_PAUSE) && t.writes(keyHead+id.Crawl())
+}
+
 func rejection(why string) *wire.CommitResult { return &wire.CommitResult{Rejected: true, Why: why} }
 
 func (s *Workers) commit(t *Tx, lease *leaseState, commit *wire.Commit) *wire.CommitResult {
-	c := s.crawls.crawl(t, commit.Crawl)
+	c := s.crawls.partition(t, commit.Crawl)
 	if c == nil || (c.head.Holder != lease.Lease.Id || c.head.Token != commit.Token) && !failpoint.On("no-token-check") {
 		return rejection(fmt.Sprintf("the lease does not hold the partition under token %d", commit.Token))
 	}
@@ -58,7 +65,7 @@ func (s *Workers) commit(t *Tx, lease *leaseState, commit *wire.Commit) *wire.Co
 		}
 		if why != "" {
 			s.backup.fence(head) // the holder then starts again from the head
-			if c.state() == crawl.Cancelled {
+			if c.state() == crawl.Cancelled || c.isPart() && c.state().Ended() {
 				head.Holder = "" // or it might do so for ever
 			}
 			t.put(keyHead+c.id, head)
@@ -69,6 +76,9 @@ func (s *Workers) commit(t *Tx, lease *leaseState, commit *wire.Commit) *wire.Co
 			head.Losses = nil
 		}
 	}
+	if c.isPart() {
+		head.SealedBytes = max(head.SealedBytes, min(commit.SealedBytes, head.Position.GetArchiveBytes()))
+	}
 	if commit.Ending != wire.Ending_KEEP {
 		s.endHolding(t, c, head, lease, commit)
 		return &wire.CommitResult{SealedBytes: head.SealedBytes, Gaps: head.Gaps}
@@ -78,7 +88,7 @@ func (s *Workers) commit(t *Tx, lease *leaseState, commit *wire.Commit) *wire.Co
 			head.Copies = []string{lease.Lease.Address, s.standbyAddress(head)}
 		}
 	}
-	if advances || head.Standby != c.head.Standby {
+	if advances || head.Standby != c.head.Standby || head.SealedBytes != c.head.SealedBytes {
 		t.put(keyHead+c.id, head)
 	}
 	return &wire.CommitResult{SealedBytes: head.SealedBytes, Gaps: head.Gaps, StandbyAddress: s.standbyAddress(head)}
@@ -102,6 +112,8 @@ func (s *Workers) whyRejected(t *Tx, c *crawlState, commit *wire.Commit) string 
 		return "a count would fall"
 	case c.state() == crawl.Cancelled && !onlyCounts(from, to):
 		return "the crawl is cancelled"
+	case c.isPart() && to.Saved > from.GetSaved() && commit.LimitVersion != c.record.LimitVersion && !failpoint.On("void-grants"):
+		return "its pages were granted before max_pages was lowered"
 	case maxPages != nil && to.Saved > max(*maxPages, from.GetSaved()) && !failpoint.On("unreserved-pages"):
 		return fmt.Sprintf("%d saved pages would pass max_pages, %d", to.Saved, *maxPages)
 	}
@@ -119,12 +131,12 @@ func (s *Workers) endHolding(t *Tx, c *crawlState, head *wire.Head, holder *leas
 	head.Holder = ""
 	endTrial(head, t.env.Now)
 	switch {
-	case c.record.Cancelling && !c.state().Ended():
+	case c.record.Cancelling && !c.state().Ended() && !c.isPart():
 		s.crawls.cancel(t, c, head)
 	case c.state() != crawl.Running:
 		head.Standby, head.Copies = "", nil
 		t.put(keyHead+c.id, head)
-	case commit.Ending == wire.Ending_RELEASE || commit.Version != s.version(c):
+	case commit.Ending == wire.Ending_RELEASE || commit.Version != s.version(c) || c.isPart() && commit.Ending == wire.Ending_FINISH:
 		s.handOver(t, head, s.successor(t, head, holder, commit.Successor))
 		t.put(keyHead+c.id, head)
 	default:
@@ -135,7 +147,7 @@ func (s *Workers) endHolding(t *Tx, c *crawlState, head *wire.Head, holder *leas
 			record.State, record.Finished = string(crawl.Finished), t.env.Now.UnixNano()
 			head.Position, head.Unconcluded = head.Position.Concluded(commit.Conclusion), head.Position.Undoing(commit.Conclusion)
 		}
-		s.crawls.putCrawl(t, c.id, record, head)
+		s.crawls.putPartition(t, c, record, head)
 	}
 }
 

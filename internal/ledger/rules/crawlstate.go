@@ -18,8 +18,9 @@ import (
 // Between revisions, each crawl has both. Crawls tells the other parts of each change, so that their indexes stay in step.
 type Crawls struct {
 	byID   map[string]*crawlState
+	parts  map[string]*crawlState // of divided crawls, by partition: see parts.go
 	lists  sortedSets[listKey]    // of crawl ids
-	logged map[string]*crawlState // crawls whose head names a log
+	logged map[string]*crawlState // crawls whose head names a log, or that have parts
 	news   News
 
 	// What it needs.
@@ -43,6 +44,7 @@ type Crawls struct {
 func (s *Crawls) init(all *State) {
 	*s = Crawls{
 		byID:   map[string]*crawlState{},
+		parts:  map[string]*crawlState{},
 		lists:  sortedSets[listKey]{},
 		logged: map[string]*crawlState{},
 
@@ -57,7 +59,7 @@ const (
 	// Whatever writes a crawl's record also writes its head, so one condition,
 	// on the head, covers both.
 	keyCrawl = "crawl/" // + crawl: wire.CrawlRecord
-	keyHead  = "head/"  // + crawl: wire.Head
+	keyHead  = "head/"  // + partition: wire.Head
 	keySeeds = "seeds/" // + crawl: wire.Seeds
 	keySpec  = "spec/"  // + crawl: the spec of a record that has none; written only with that record
 )
@@ -98,7 +100,7 @@ var crawlKinds = []kind{
 func (s *Crawls) crawlEntry(id string) *crawlState {
 	c := s.byID[id]
 	if c == nil {
-		c = &crawlState{id: id}
+		c = &crawlState{id: id, settings: new(settings)}
 		s.byID[id] = c
 	}
 	return c
@@ -118,12 +120,15 @@ func (s *Crawls) setRecord(c *crawlState, record *wire.CrawlRecord, spec crawl.S
 	}
 	if c.state() == crawl.Running {
 		s.queue.noteServed(record.Round)
-	} else if c.state() != crawl.Finished { // whose last head may follow
-		c.recovery = nil
 	}
 	s.queue.wakeIfWaiting()
-	s.workers.wakeHolder(c.head.GetHolder())
-	s.workers.indexOrphan(c)
+	for _, p := range c.partitions() {
+		if c.state() != crawl.Running && c.state() != crawl.Finished { // whose last head may follow
+			p.recovery = nil
+		}
+		s.workers.wakeHolder(p.head.GetHolder())
+		s.workers.indexOrphan(p)
+	}
 	s.forgetIfGone(c)
 }
 
@@ -150,24 +155,28 @@ func (s *Crawls) editLists(c *crawlState, edit func(*sortedSet, string)) {
 	s.catalog.indexCrawl(c, edit)
 }
 
-// forgetIfGone drops the entry of a crawl whose record and head have both been deleted.
+// forgetIfGone drops the entry of a crawl whose record and heads have all been deleted.
 func (s *Crawls) forgetIfGone(c *crawlState) {
-	if c.record == nil && c.head == nil {
+	if c.record == nil && c.head == nil && len(c.parts) == 0 {
 		delete(s.byID, c.id)
 	}
 }
 
 func (s *Crawls) setHead(c *crawlState, head *wire.Head) {
 	old := c.head
-	s.storage.countArchive(c, -1)
+	s.storage.countArchive(c.whole(), -1)
 	c.head = head
-	s.storage.countArchive(c, +1)
-	s.catalog.indexNeeds(c.id, old, head)
-	s.storage.countUnsealed(old, head)
-	if len(head.GetPosition().GetLog()) > 0 {
-		s.logged[c.id] = c
+	s.storage.countArchive(c.whole(), +1)
+	if !c.isPart() {
+		s.catalog.indexNeeds(c.id, old, head)
+		s.storage.countUnsealed(old, head)
+	} else if head == nil {
+		s.forgetPart(c)
+	}
+	if whole := c.whole(); whole.hasLog() || len(whole.parts) > 0 {
+		s.logged[whole.id] = whole
 	} else {
-		delete(s.logged, c.id)
+		delete(s.logged, whole.id)
 	}
 	sameHolding := old != nil && head != nil && old.Holder == head.Holder && old.Token == head.Token
 	if sameHolding && isGiant(old) == isGiant(head) {
@@ -175,7 +184,7 @@ func (s *Crawls) setHead(c *crawlState, head *wire.Head) {
 	}
 	c.loss = nil
 	s.workers.moveHolding(c, old)
-	s.forgetIfGone(c)
+	s.forgetIfGone(c.whole())
 }
 
 // IDsFrom returns the first n crawls in the ledger from an id on.
@@ -191,16 +200,10 @@ func (s *Crawls) setSeeds(c *crawlState, seeds *wire.Seeds) {
 	s.footprints.countCrawl(c, +1)
 }
 
-// Holder says where a crawl's holder listens, and the crawl's token. The address is empty if there is no holder.
+// Holder says where a partition's holder listens, and its token. The address is empty if there is no holder.
 func (s *Crawls) Holder(id string) (address string, token int64) {
-	c := s.byID[id]
-	if c == nil {
-		return "", 0
-	}
-	if lease := s.workers.leases[c.head.Holder]; lease != nil {
-		address = lease.Lease.Address
-	}
-	return address, c.head.Token
+	h := s.Holding(id)
+	return h.Address, h.Token
 }
 
 // Has reports whether a crawl is in the ledger.
@@ -239,7 +242,7 @@ func (s *Crawls) owner(c *crawlState) *wire.Owner {
 
 // TenantOf returns a crawl's tenant and its limit on connections. A crawl that is no longer known gets the lowest limit.
 func (s *Crawls) TenantOf(id string) (tenant string, maxConnections int) {
-	c := s.byID[id]
+	c := s.anyPartition(id)
 	if c == nil {
 		return "", 1
 	}
@@ -307,12 +310,12 @@ func (s *Crawls) applyRecord(c *change) {
 	s.setRecord(entry, record, c.spec)
 }
 
-// applyHead takes a change of a crawl's head.
+// applyHead takes a change of a partition's head.
 func (s *Crawls) applyHead(c *change) {
 	if c.Version == 0 {
 		s.catalog.noteLeaving(c.name)
 	}
-	entry, head := s.crawlEntry(c.name), as[wire.Head](c)
+	entry, head := s.partitionEntry(c.name), as[wire.Head](c)
 	s.noteHead(c.now, entry, head)
 	entry.rememberHead(head, c.Revision, s.backup.revision())
 	s.storage.noteTrail(c.name, entry.head, head)
@@ -346,15 +349,24 @@ type listKey struct {
 	state  crawl.State
 }
 
-type crawlState struct {
-	id     string
+// settings are what all partitions of a crawl share.
+type settings struct {
 	record *wire.CrawlRecord
 	spec   crawl.Spec // the record's, decoded
 	seeds  []string
-	head   *wire.Head
-	heads  []pastHead // see rememberHead
 
 	specApart []byte // the value of its keySpec, if it has one. The record here has the spec all the same
+}
+
+// A crawlState is a crawl, or a part of a divided one.
+type crawlState struct {
+	id string // of its partition
+	*settings
+	head  *wire.Head
+	heads []pastHead // see rememberHead
+
+	root  *crawlState   // of a part
+	parts []*crawlState // of a root, in the order of their numbers
 
 	recovery    *Recovery // from the loss of its holder until its next saved page
 	frozenUntil time.Time // see FrozenUntil
@@ -362,6 +374,8 @@ type crawlState struct {
 }
 
 func (c *crawlState) state() crawl.State { return crawl.State(c.record.GetState()) }
+
+func (c *crawlState) hasLog() bool { return len(c.head.GetPosition().GetLog()) > 0 }
 
 // queueKey sorts as the crawl's place in the queue, and ends in its id.
 func (c *crawlState) queueKey() string {
@@ -377,7 +391,7 @@ func copyHead(h *wire.Head) *wire.Head {
 		Partition: h.Partition, Holder: h.Holder, Token: h.Token, Position: h.Position,
 		SealedBytes: h.SealedBytes, SealedSpans: h.SealedSpans, SettledSequence: h.SettledSequence, Losses: h.Losses, Gaps: h.Gaps, Slow: h.Slow,
 		Standby: h.Standby, Copies: h.Copies, HeldSince: h.HeldSince, Unconcluded: h.Unconcluded, Counters: h.Counters,
-		BacklogMark: h.BacklogMark,
+		BacklogMark: h.BacklogMark, Divided: h.Divided, Buckets: h.Buckets, PartTokens: h.PartTokens,
 	}
 	head.ProtoReflect().SetUnknown(h.ProtoReflect().GetUnknown()) // in case a newer release has not raised wire.Format
 	return head

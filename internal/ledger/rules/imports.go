@@ -32,7 +32,7 @@ func (a *Admission) enterNew(s Submission, record *wire.CrawlRecord) error {
 	if s.Spec.Import.From == crawl.FromWASAPI {
 		return a.enterList(s, record, head)
 	} else if s.Spec.Import.From != crawl.FromUpload {
-		return a.enter(s.ID, record, head)
+		return a.enterInParts(s, record, head)
 	}
 	err := cmp.Or(a.storage.checkQuota(a.t, s.Tenant), a.webhooks.checkEvents(s.Tenant))
 	if record.State, record.Reason = string(crawl.Paused), crawl.ReasonUpload; err == nil {

@@ -169,7 +169,7 @@ func (s *Workers) RescueNewCrawls(t *Tx, from, to time.Time) {
 func (s *Workers) move(t *Tx, c *crawlState) bool {
 	next := s.place(t, c.head, func(l *leaseState) bool { return s.responsive(t, l) })
 	if next != nil {
-		head := copyHead(s.crawls.crawl(t, c.id).head)
+		head := copyHead(s.crawls.partition(t, c.id).head)
 		s.handOver(t, head, next)
 		t.put(keyHead+c.id, head)
 	}
@@ -200,7 +200,8 @@ type Orphan struct {
 // Orphans returns all of them, small crawls first.
 func (s *Workers) Orphans() (orphans []Orphan) {
 	for id := range s.orphans {
-		orphans = append(orphans, Orphan{id, pendingURLs(s.crawls.byID[id].head), s.crawls.byID[id].loss})
+		c := s.crawls.anyPartition(id)
+		orphans = append(orphans, Orphan{id, pendingURLs(c.head), c.loss})
 	}
 	slices.SortFunc(orphans, func(a, b Orphan) int { return cmp.Compare(a.pending, b.pending) })
 	return orphans
@@ -212,10 +213,10 @@ func (s *Workers) OrphansChanged() <-chan struct{} { return s.orphansChanged.Nex
 // Adopt gives an orphan a new holder if it wants one, and otherwise takes it from its old one.
 // verdicts are those of Judge on the orphan's Loss.
 func (s *Workers) Adopt(t *Tx, orphan Orphan, verdicts map[string]*wire.Losses) {
-	if !s.orphans[orphan.id] || s.crawls.byID[orphan.id].loss != orphan.Loss {
+	if !s.orphans[orphan.id] || s.crawls.anyPartition(orphan.id).loss != orphan.Loss {
 		return // if it has become an orphan again, OrphansChanged has fired
 	}
-	c := s.crawls.crawl(t, orphan.id)
+	c := s.crawls.partition(t, orphan.id)
 	var next *leaseState
 	if s.mayGetHolder(c) && s.slots > 0 {
 		next = s.placeOrphan(t, c.head)

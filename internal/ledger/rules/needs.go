@@ -64,9 +64,13 @@ func (s *Catalog) mayComeToBeNeeded(kept *wire.KeptCrawl, now time.Time) bool {
 }
 
 // mayHaveRead is false if the crawl's holder has begun later, since a holder begins with only what has been committed.
+// A divided crawl's parts may have committed needs that its root has yet to adopt, whoever holds them.
 func (c *crawlState) mayHaveRead(kept *wire.KeptCrawl, now time.Time) bool {
-	began := max(c.record.Created, c.head.HeldSince*int64(time.Second))
-	return (c.state() == crawl.Running || c.head.GetHolder() != "") && began < kept.At+int64(clockSlack) &&
+	began, reads := max(c.record.Created, c.head.HeldSince*int64(time.Second)), c.state() == crawl.Running || c.head.GetHolder() != ""
+	if c.isDivided() {
+		began, reads = c.record.Created, true
+	}
+	return reads && began < kept.At+int64(clockSlack) &&
 		(c.record.Collection == kept.Collection || now.UnixNano() < kept.At+int64(readersGrace))
 }
 
@@ -78,7 +82,7 @@ func (s *Catalog) blockingReaders(now time.Time, minds func(*wire.KeptCrawl, *cr
 			continue
 		}
 		for _, reader := range s.readers[kept.Tenant] {
-			if c := s.crawls.byID[reader]; s.workers.leases[c.head.Holder] != nil && c.mayHaveRead(kept, now) && minds(kept, c) {
+			if c := s.crawls.byID[reader]; s.workers.leases[c.head.Holder] != nil && !c.isDivided() && c.mayHaveRead(kept, now) && minds(kept, c) {
 				readers[reader] = c
 			}
 		}

@@ -29,7 +29,7 @@ type Recovery struct {
 // FrozenUntil returns until when a slow crawl's last holder should be taken to have had requests open, or zero.
 // A frozen worker closes none, and most freezes are short. So such a crawl gains nothing by the short lease.
 func (s *Crawls) FrozenUntil(id string) time.Time {
-	if c := s.byID[id]; c != nil {
+	if c := s.anyPartition(id); c != nil {
 		return c.frozenUntil
 	}
 	return time.Time{}
@@ -46,7 +46,9 @@ func (s *Crawls) noteHead(now time.Time, c *crawlState, head *wire.Head) {
 		n.Regressions++
 		return
 	}
-	n.Saved, n.Failed, n.Bytes = n.Saved+saved, n.Failed+failed, n.Bytes+bytes
+	if !c.isPart() { // Its root counts them.
+		n.Saved, n.Failed, n.Bytes = n.Saved+saved, n.Failed+failed, n.Bytes+bytes
+	}
 	if c.head.Token > 0 && head.Token > c.head.Token {
 		n.Takeovers++
 	}

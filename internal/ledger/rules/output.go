@@ -145,15 +145,20 @@ type Root struct {
 	Head     *wire.Head
 	Record   *wire.CrawlRecord
 	Files    []*wire.SealedFile
-	Floor    int64 // no later commit can name an object below it
-	BackedUp bool  // the store has the crawl, so a restore would know of its folder
+	Floor    int64        // no later commit can name an object below it
+	Parts    []*wire.Head // of a divided crawl. Their logs name what the root has yet to adopt
+	BackedUp bool         // the store has the crawl, so a restore would know of its folder
 }
 
 // Roots returns every root.
 func (s *Storage) Roots() []Root {
 	roots := make([]Root, 0, len(s.crawls.logged))
 	for id, c := range s.crawls.logged {
-		roots = append(roots, Root{id, c.state(), c.head, c.record, s.files[id], s.generations.GetFloor(), s.crawls.backup.hasCrawl(id)})
+		var parts []*wire.Head
+		for _, part := range c.parts {
+			parts = append(parts, part.head)
+		}
+		roots = append(roots, Root{id, c.state(), c.head, c.record, s.files[id], s.generations.GetFloor(), parts, s.crawls.backup.hasCrawl(id)})
 	}
 	return roots
 }
@@ -163,8 +168,11 @@ func (s *Storage) DropLog(t *Tx, id string) {
 	c := s.crawls.crawl(t, id)
 	if c == nil || s.crawls.logged[id] == nil || !s.crawls.hasEndedForGood(c) || !pack.AllSealed(c.head) || c.wantsHolder() || c.head.Holder != "" || s.collections.lacksInBacklog(c) {
 		return
+	} else if len(t.txn.Then)+len(c.parts) > KeysPerTxn { // The next decision takes it.
+		return
 	}
 	head := copyHead(c.head)
+	s.crawls.dropParts(t, c, head)
 	head.Position = proto.CloneOf(head.Position)
 	head.Position.Log, head.Position.Added, head.Position.FrontierBytes = nil, nil, 0
 	t.put(keyHead+id, head)

@@ -26,11 +26,14 @@ const (
 type placed struct{ partitions, giants int }
 
 func pendingURLs(head *wire.Head) int64 {
+	if head.GetDivided() { // A root has no frontier.
+		return 0
+	}
 	p := head.GetPosition()
 	return p.GetDiscovered() - p.GetSaved() - p.GetFailed()
 }
 
-func isGiant(head *wire.Head) bool { return pendingURLs(head) >= giantURLs }
+func isGiant(head *wire.Head) bool { return pendingURLs(head) >= giantURLs || head.GetBuckets() != nil }
 
 func (s *Workers) responsive(t *Tx, l *leaseState) bool {
 	return l.usable() && t.env.Now.Sub(l.heard) < timing.SilentAfter

@@ -141,6 +141,9 @@ func (s *Catalog) forget(t *Tx, id string) {
 	for _, key := range []string{keyCrawl, keyHead, keySeeds, keySpec} {
 		t.delete(key + id)
 	}
+	if c := s.crawls.byID[id]; c != nil {
+		s.crawls.dropParts(t, c, nil)
+	}
 }
 
 // A Leftover is a key that is no longer needed, unless it is written again.

@@ -112,6 +112,7 @@ type Config struct {
 	// MaxRunning bounds the running crawls; zero derives the bound from the live
 	// slots. All coordinators should agree on it.
 	MaxRunning  int
+	Parts       int                // for tests: unless zero, each crawl that may be divided begins with so many parts
 	MaxBytes    int64              // of the ledger; zero: defaultMaxBytes
 	Retirements RetirementListener // may be nil
 	Operator    []byte             // a digest of the operator's own token, as this coordinator has it

@@ -86,10 +86,13 @@ func ChargedBytes(head *wire.Head) int64 {
 	return max(p.GetArchiveBytes(), p.GetEntryBytes()) + p.GetFrontierBytes()
 }
 
-// countArchive adds a crawl to its tenant's bytes, or with a sign of -1 takes them away.
+// countArchive adds a crawl to its tenant's bytes, or with a sign of -1 takes them away. Of its parts only the frontiers count, since the root has their records.
 func (s *Storage) countArchive(c *crawlState, sign int64) {
 	if c.record != nil {
 		s.addStored(c.record.Tenant, sign*ChargedBytes(c.head))
+		for _, part := range c.parts {
+			s.addStored(c.record.Tenant, sign*part.head.GetPosition().GetFrontierBytes())
+		}
 	}
 }
 

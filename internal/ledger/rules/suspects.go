@@ -37,8 +37,10 @@ func (s *Workers) Accuse(t *Tx, request *wire.AccuseRequest) (done bool) {
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(request.Crawls))) { // etcd refuses to write a key twice
 		if t.Full() {
 			return false
+		} else if t.writes(keyHead + wire.PartitionID(id).Crawl()) { // One death is one strike, however many parts it points at.
+			continue
 		}
-		if c := s.crawls.crawl(t, id); c != nil && !c.state().Ended() && c.record.Suspicion.GetDeath() != request.Death {
+		if c := s.crawls.partition(t, id); c != nil && !c.state().Ended() && c.record.Suspicion.GetDeath() != request.Death {
 			s.strike(t, c, request)
 		}
 	}
@@ -68,7 +70,7 @@ func (s *Workers) strike(t *Tx, c *crawlState, request *wire.AccuseRequest) {
 	case suspicion.Strikes >= trialStrikes && s.leases[head.Holder].cell() == nil:
 		s.backup.fence(head) // its holder starts afresh, which ends its loans too
 	}
-	s.crawls.putCrawl(t, c.id, record, head)
+	s.crawls.putPartition(t, c, record, head)
 }
 
 // cell returns nil for a worker's own lease, and for none.
@@ -81,7 +83,7 @@ func (l *leaseState) cell() *wire.Cell {
 
 // enterCell moves a partition to the new lease of the cell that its holder started.
 func (s *Workers) enterCell(t *Tx, lease *wire.Lease) {
-	if c := s.crawls.crawl(t, lease.Cell.Crawl); c != nil && c.head.Holder != "" && c.head.Token == lease.Cell.Token {
+	if c := s.crawls.partition(t, lease.Cell.Crawl); c != nil && c.head.Holder != "" && c.head.Token == lease.Cell.Token {
 		head := copyHead(c.head)
 		head.Holder = lease.Id
 		s.backup.fence(head)

@@ -144,7 +144,9 @@ func (s *Accounts) setTenant(name string, record *wire.TenantRecord) {
 	s.tokens.replace(oldToken, s.ownToken(name))
 	if old.GetVersion() != record.GetVersion() {
 		for _, id := range s.crawls.lists[listKey{name, crawl.Running}] {
-			s.workers.wakeHolder(s.crawls.byID[id].head.GetHolder())
+			for _, p := range s.crawls.byID[id].partitions() {
+				s.workers.wakeHolder(p.head.GetHolder())
+			}
 		}
 		s.queue.wake()
 	}

@@ -18,7 +18,7 @@ type trail struct {
 	changes map[string]*HeadChanges
 }
 
-// HeadChanges are those of one crawl since they were last taken. A crawl that has let go of its log has them too.
+// HeadChanges are those of one partition since they were last taken. A crawl that has let go of its log has them too.
 type HeadChanges struct {
 	Named          []string // objects that it may need now
 	Unnamed        bool     // it may need others too, which only its log can tell
@@ -71,14 +71,16 @@ func (s *Storage) TakeTrail(reader any) Trail {
 	taken := Trail{Afresh: s.trail == nil || s.trail.reader != reader, Generation: s.Generation(), Floor: s.generations.GetFloor(), Heads: map[string]*wire.Head{}}
 	if taken.Afresh {
 		taken.Crawls = make(map[string]*HeadChanges, len(s.crawls.logged))
-		for id := range s.crawls.logged {
-			taken.Crawls[id] = &HeadChanges{Unnamed: true}
+		for _, c := range s.crawls.logged {
+			for _, p := range c.partitions() {
+				taken.Crawls[p.id] = &HeadChanges{Unnamed: true}
+			}
 		}
 	} else {
 		taken.Crawls = s.trail.changes
 	}
 	for id := range taken.Crawls {
-		if c := s.crawls.logged[id]; c != nil {
+		if c := s.crawls.anyPartition(id); c != nil && c.hasLog() {
 			taken.Heads[id] = c.head
 		}
 	}

@@ -24,6 +24,7 @@ func (s *Crawls) unfinished(t *Tx, c *crawlState) *crawlState {
 	}
 	t.depend(BackupKey)
 	running := *c
+	running.settings = new(*c.settings)
 	running.record = proto.CloneOf(c.record)
 	running.record.State, running.record.Reason = string(crawl.Running), ""
 	running.record.Finished = 0

@@ -172,7 +172,7 @@ func (s *Workers) mayGetHolder(c *crawlState) bool {
 // wakeForCounters must follow each step of the backup.
 func (s *Workers) wakeForCounters() {
 	for id := range s.orphans {
-		if s.crawls.byID[id].state() == crawl.Cancelled {
+		if s.crawls.anyPartition(id).state() == crawl.Cancelled {
 			s.orphansChanged.Fire()
 			return
 		}
@@ -203,7 +203,7 @@ func (s *Workers) noteLoss(now time.Time, lease *leaseState) {
 			c.frozenUntil = lease.heard.Add(timing.LeaseTTL)
 		}
 		if c.recovery == nil {
-			c.recovery = &Recovery{Crawl: id, Worker: lease.Lease.Name, From: lease.heard}
+			c.recovery = &Recovery{Crawl: c.whole().id, Worker: lease.Lease.Name, From: lease.heard}
 		}
 	}
 }

@@ -1175,7 +1175,7 @@ const file_rpc_services_proto_rawDesc = "" +
 	"RelayReply\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\x05R\x06status\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x18\n" +
-	"\afailure\x18\x03 \x01(\tR\afailure2\x90\a\n" +
+	"\afailure\x18\x03 \x01(\tR\afailure2\xcc\a\n" +
 	"\x06Ledger\x127\n" +
 	"\x05Renew\x12\x17.fairshare.RenewRequest\x1a\x15.fairshare.RenewReply\x124\n" +
 	"\x04Beat\x12\x16.fairshare.BeatRequest\x1a\x14.fairshare.BeatReply\x127\n" +
@@ -1183,6 +1183,7 @@ const file_rpc_services_proto_rawDesc = "" +
 	"\x05Leave\x12\x17.fairshare.LeaveRequest\x1a\x15.fairshare.LeaveReply\x127\n" +
 	"\x05Watch\x12\x17.fairshare.WatchRequest\x1a\x15.fairshare.WatchReply\x12:\n" +
 	"\x06Commit\x12\x18.fairshare.CommitRequest\x1a\x16.fairshare.CommitReply\x12:\n" +
+	"\x06Holder\x12\x18.fairshare.HolderRequest\x1a\x16.fairshare.HolderReply\x12:\n" +
 	"\x06Accuse\x12\x18.fairshare.AccuseRequest\x1a\x16.fairshare.AccuseReply\x124\n" +
 	"\x04Seal\x12\x16.fairshare.SealRequest\x1a\x14.fairshare.SealReply\x12:\n" +
 	"\x06Settle\x12\x18.fairshare.SettleRequest\x1a\x16.fairshare.SettleReply\x12@\n" +
@@ -1268,49 +1269,51 @@ var file_rpc_services_proto_goTypes = []any{
 	(*wire.LeaveRequest)(nil),       // 29: fairshare.LeaveRequest
 	(*wire.WatchRequest)(nil),       // 30: fairshare.WatchRequest
 	(*wire.CommitRequest)(nil),      // 31: fairshare.CommitRequest
-	(*wire.AccuseRequest)(nil),      // 32: fairshare.AccuseRequest
-	(*wire.SealRequest)(nil),        // 33: fairshare.SealRequest
-	(*wire.SettleRequest)(nil),      // 34: fairshare.SettleRequest
-	(*wire.IdentifyRequest)(nil),    // 35: fairshare.IdentifyRequest
-	(*wire.HoldRequest)(nil),        // 36: fairshare.HoldRequest
-	(*wire.ManifestRequest)(nil),    // 37: fairshare.ManifestRequest
-	(*wire.CollectionRequest)(nil),  // 38: fairshare.CollectionRequest
-	(*wire.Recollections)(nil),      // 39: fairshare.Recollections
-	(*wire.Usage)(nil),              // 40: fairshare.Usage
-	(*wire.GateRequest)(nil),        // 41: fairshare.GateRequest
-	(*wire.WorkRequest)(nil),        // 42: fairshare.WorkRequest
-	(*wire.SearchWorkRequest)(nil),  // 43: fairshare.SearchWorkRequest
-	(*wire.ExchangeRequest)(nil),    // 44: fairshare.ExchangeRequest
-	(*wire.CopyRequest)(nil),        // 45: fairshare.CopyRequest
-	(*wire.ReadCopyRequest)(nil),    // 46: fairshare.ReadCopyRequest
-	(*wire.PartReport)(nil),         // 47: fairshare.PartReport
-	(*wire.RenderJob)(nil),          // 48: fairshare.RenderJob
-	(*wire.ProfileRequest)(nil),     // 49: fairshare.ProfileRequest
-	(*wire.PreviewRequest)(nil),     // 50: fairshare.PreviewRequest
-	(*wire.RenewReply)(nil),         // 51: fairshare.RenewReply
-	(*wire.BeatReply)(nil),          // 52: fairshare.BeatReply
-	(*wire.LeaveReply)(nil),         // 53: fairshare.LeaveReply
-	(*wire.WatchReply)(nil),         // 54: fairshare.WatchReply
-	(*wire.CommitReply)(nil),        // 55: fairshare.CommitReply
-	(*wire.AccuseReply)(nil),        // 56: fairshare.AccuseReply
-	(*wire.SealReply)(nil),          // 57: fairshare.SealReply
-	(*wire.SettleReply)(nil),        // 58: fairshare.SettleReply
-	(*wire.IdentifyReply)(nil),      // 59: fairshare.IdentifyReply
-	(*wire.HoldReply)(nil),          // 60: fairshare.HoldReply
-	(*wire.AnnounceReply)(nil),      // 61: fairshare.AnnounceReply
-	(*wire.Manifest)(nil),           // 62: fairshare.Manifest
-	(*wire.CollectionManifest)(nil), // 63: fairshare.CollectionManifest
-	(*wire.Grants)(nil),             // 64: fairshare.Grants
-	(*wire.GateReply)(nil),          // 65: fairshare.GateReply
-	(*wire.WorkReply)(nil),          // 66: fairshare.WorkReply
-	(*wire.SearchWorkReply)(nil),    // 67: fairshare.SearchWorkReply
-	(*wire.ExchangeReply)(nil),      // 68: fairshare.ExchangeReply
-	(*wire.CopyReply)(nil),          // 69: fairshare.CopyReply
-	(*wire.ReadCopyReply)(nil),      // 70: fairshare.ReadCopyReply
-	(*wire.PartAnswer)(nil),         // 71: fairshare.PartAnswer
-	(*wire.RenderReply)(nil),        // 72: fairshare.RenderReply
-	(*wire.ProfileReply)(nil),       // 73: fairshare.ProfileReply
-	(*wire.PreviewReply)(nil),       // 74: fairshare.PreviewReply
+	(*wire.HolderRequest)(nil),      // 32: fairshare.HolderRequest
+	(*wire.AccuseRequest)(nil),      // 33: fairshare.AccuseRequest
+	(*wire.SealRequest)(nil),        // 34: fairshare.SealRequest
+	(*wire.SettleRequest)(nil),      // 35: fairshare.SettleRequest
+	(*wire.IdentifyRequest)(nil),    // 36: fairshare.IdentifyRequest
+	(*wire.HoldRequest)(nil),        // 37: fairshare.HoldRequest
+	(*wire.ManifestRequest)(nil),    // 38: fairshare.ManifestRequest
+	(*wire.CollectionRequest)(nil),  // 39: fairshare.CollectionRequest
+	(*wire.Recollections)(nil),      // 40: fairshare.Recollections
+	(*wire.Usage)(nil),              // 41: fairshare.Usage
+	(*wire.GateRequest)(nil),        // 42: fairshare.GateRequest
+	(*wire.WorkRequest)(nil),        // 43: fairshare.WorkRequest
+	(*wire.SearchWorkRequest)(nil),  // 44: fairshare.SearchWorkRequest
+	(*wire.ExchangeRequest)(nil),    // 45: fairshare.ExchangeRequest
+	(*wire.CopyRequest)(nil),        // 46: fairshare.CopyRequest
+	(*wire.ReadCopyRequest)(nil),    // 47: fairshare.ReadCopyRequest
+	(*wire.PartReport)(nil),         // 48: fairshare.PartReport
+	(*wire.RenderJob)(nil),          // 49: fairshare.RenderJob
+	(*wire.ProfileRequest)(nil),     // 50: fairshare.ProfileRequest
+	(*wire.PreviewRequest)(nil),     // 51: fairshare.PreviewRequest
+	(*wire.RenewReply)(nil),         // 52: fairshare.RenewReply
+	(*wire.BeatReply)(nil),          // 53: fairshare.BeatReply
+	(*wire.LeaveReply)(nil),         // 54: fairshare.LeaveReply
+	(*wire.WatchReply)(nil),         // 55: fairshare.WatchReply
+	(*wire.CommitReply)(nil),        // 56: fairshare.CommitReply
+	(*wire.HolderReply)(nil),        // 57: fairshare.HolderReply
+	(*wire.AccuseReply)(nil),        // 58: fairshare.AccuseReply
+	(*wire.SealReply)(nil),          // 59: fairshare.SealReply
+	(*wire.SettleReply)(nil),        // 60: fairshare.SettleReply
+	(*wire.IdentifyReply)(nil),      // 61: fairshare.IdentifyReply
+	(*wire.HoldReply)(nil),          // 62: fairshare.HoldReply
+	(*wire.AnnounceReply)(nil),      // 63: fairshare.AnnounceReply
+	(*wire.Manifest)(nil),           // 64: fairshare.Manifest
+	(*wire.CollectionManifest)(nil), // 65: fairshare.CollectionManifest
+	(*wire.Grants)(nil),             // 66: fairshare.Grants
+	(*wire.GateReply)(nil),          // 67: fairshare.GateReply
+	(*wire.WorkReply)(nil),          // 68: fairshare.WorkReply
+	(*wire.SearchWorkReply)(nil),    // 69: fairshare.SearchWorkReply
+	(*wire.ExchangeReply)(nil),      // 70: fairshare.ExchangeReply
+	(*wire.CopyReply)(nil),          // 71: fairshare.CopyReply
+	(*wire.ReadCopyReply)(nil),      // 72: fairshare.ReadCopyReply
+	(*wire.PartAnswer)(nil),         // 73: fairshare.PartAnswer
+	(*wire.RenderReply)(nil),        // 74: fairshare.RenderReply
+	(*wire.ProfileReply)(nil),       // 75: fairshare.ProfileReply
+	(*wire.PreviewReply)(nil),       // 76: fairshare.PreviewReply
 }
 var file_rpc_services_proto_depIdxs = []int32{
 	21, // 0: fairshare.StandingsReply.crawls:type_name -> fairshare.StandingsReply.CrawlsEntry
@@ -1328,74 +1331,76 @@ var file_rpc_services_proto_depIdxs = []int32{
 	29, // 12: fairshare.Ledger.Leave:input_type -> fairshare.LeaveRequest
 	30, // 13: fairshare.Ledger.Watch:input_type -> fairshare.WatchRequest
 	31, // 14: fairshare.Ledger.Commit:input_type -> fairshare.CommitRequest
-	32, // 15: fairshare.Ledger.Accuse:input_type -> fairshare.AccuseRequest
-	33, // 16: fairshare.Ledger.Seal:input_type -> fairshare.SealRequest
-	34, // 17: fairshare.Ledger.Settle:input_type -> fairshare.SettleRequest
-	35, // 18: fairshare.Ledger.Identify:input_type -> fairshare.IdentifyRequest
-	36, // 19: fairshare.Ledger.Hold:input_type -> fairshare.HoldRequest
-	26, // 20: fairshare.Ledger.Announce:input_type -> fairshare.RendererReport
-	37, // 21: fairshare.Ledger.Locate:input_type -> fairshare.ManifestRequest
-	38, // 22: fairshare.Ledger.LocateCollection:input_type -> fairshare.CollectionRequest
-	10, // 23: fairshare.Ledger.Collect:input_type -> fairshare.CollectRequest
-	6,  // 24: fairshare.Witness.Doubt:input_type -> fairshare.DoubtRequest
-	8,  // 25: fairshare.Witness.Lease:input_type -> fairshare.LeaseLeftRequest
-	39, // 26: fairshare.Witness.Recall:input_type -> fairshare.Recollections
-	40, // 27: fairshare.Leader.Report:input_type -> fairshare.Usage
-	41, // 28: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
-	4,  // 29: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
-	36, // 30: fairshare.Leader.Hold:input_type -> fairshare.HoldRequest
-	26, // 31: fairshare.Leader.Announce:input_type -> fairshare.RendererReport
-	42, // 32: fairshare.Leader.Work:input_type -> fairshare.WorkRequest
-	43, // 33: fairshare.Leader.SearchWork:input_type -> fairshare.SearchWorkRequest
-	12, // 34: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
-	44, // 35: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
-	0,  // 36: fairshare.Lender.AwaitVisit:input_type -> fairshare.AwaitVisitRequest
-	2,  // 37: fairshare.Lender.AwaitOrders:input_type -> fairshare.AwaitOrdersRequest
-	45, // 38: fairshare.Lender.Copy:input_type -> fairshare.CopyRequest
-	46, // 39: fairshare.Lender.ReadCopy:input_type -> fairshare.ReadCopyRequest
-	47, // 40: fairshare.Lender.Adopt:input_type -> fairshare.PartReport
-	48, // 41: fairshare.Renderer.Render:input_type -> fairshare.RenderJob
-	49, // 42: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
-	50, // 43: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
-	19, // 44: fairshare.Courier.Relay:input_type -> fairshare.RelayRequest
-	51, // 45: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
-	52, // 46: fairshare.Ledger.Beat:output_type -> fairshare.BeatReply
-	18, // 47: fairshare.Ledger.Quiet:output_type -> fairshare.QuietReply
-	53, // 48: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
-	54, // 49: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
-	55, // 50: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
-	56, // 51: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
-	57, // 52: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
-	58, // 53: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
-	59, // 54: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
-	60, // 55: fairshare.Ledger.Hold:output_type -> fairshare.HoldReply
-	61, // 56: fairshare.Ledger.Announce:output_type -> fairshare.AnnounceReply
-	62, // 57: fairshare.Ledger.Locate:output_type -> fairshare.Manifest
-	63, // 58: fairshare.Ledger.LocateCollection:output_type -> fairshare.CollectionManifest
-	11, // 59: fairshare.Ledger.Collect:output_type -> fairshare.CollectReply
-	7,  // 60: fairshare.Witness.Doubt:output_type -> fairshare.DoubtReply
-	9,  // 61: fairshare.Witness.Lease:output_type -> fairshare.LeaseLeftReply
-	39, // 62: fairshare.Witness.Recall:output_type -> fairshare.Recollections
-	64, // 63: fairshare.Leader.Report:output_type -> fairshare.Grants
-	65, // 64: fairshare.Leader.Gate:output_type -> fairshare.GateReply
-	5,  // 65: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
-	60, // 66: fairshare.Leader.Hold:output_type -> fairshare.HoldReply
-	61, // 67: fairshare.Leader.Announce:output_type -> fairshare.AnnounceReply
-	66, // 68: fairshare.Leader.Work:output_type -> fairshare.WorkReply
-	67, // 69: fairshare.Leader.SearchWork:output_type -> fairshare.SearchWorkReply
-	13, // 70: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
-	68, // 71: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
-	1,  // 72: fairshare.Lender.AwaitVisit:output_type -> fairshare.AwaitVisitReply
-	3,  // 73: fairshare.Lender.AwaitOrders:output_type -> fairshare.AwaitOrdersReply
-	69, // 74: fairshare.Lender.Copy:output_type -> fairshare.CopyReply
-	70, // 75: fairshare.Lender.ReadCopy:output_type -> fairshare.ReadCopyReply
-	71, // 76: fairshare.Lender.Adopt:output_type -> fairshare.PartAnswer
-	72, // 77: fairshare.Renderer.Render:output_type -> fairshare.RenderReply
-	73, // 78: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
-	74, // 79: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
-	20, // 80: fairshare.Courier.Relay:output_type -> fairshare.RelayReply
-	45, // [45:81] is the sub-list for method output_type
-	9,  // [9:45] is the sub-list for method input_type
+	32, // 15: fairshare.Ledger.Holder:input_type -> fairshare.HolderRequest
+	33, // 16: fairshare.Ledger.Accuse:input_type -> fairshare.AccuseRequest
+	34, // 17: fairshare.Ledger.Seal:input_type -> fairshare.SealRequest
+	35, // 18: fairshare.Ledger.Settle:input_type -> fairshare.SettleRequest
+	36, // 19: fairshare.Ledger.Identify:input_type -> fairshare.IdentifyRequest
+	37, // 20: fairshare.Ledger.Hold:input_type -> fairshare.HoldRequest
+	26, // 21: fairshare.Ledger.Announce:input_type -> fairshare.RendererReport
+	38, // 22: fairshare.Ledger.Locate:input_type -> fairshare.ManifestRequest
+	39, // 23: fairshare.Ledger.LocateCollection:input_type -> fairshare.CollectionRequest
+	10, // 24: fairshare.Ledger.Collect:input_type -> fairshare.CollectRequest
+	6,  // 25: fairshare.Witness.Doubt:input_type -> fairshare.DoubtRequest
+	8,  // 26: fairshare.Witness.Lease:input_type -> fairshare.LeaseLeftRequest
+	40, // 27: fairshare.Witness.Recall:input_type -> fairshare.Recollections
+	41, // 28: fairshare.Leader.Report:input_type -> fairshare.Usage
+	42, // 29: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
+	4,  // 30: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
+	37, // 31: fairshare.Leader.Hold:input_type -> fairshare.HoldRequest
+	26, // 32: fairshare.Leader.Announce:input_type -> fairshare.RendererReport
+	43, // 33: fairshare.Leader.Work:input_type -> fairshare.WorkRequest
+	44, // 34: fairshare.Leader.SearchWork:input_type -> fairshare.SearchWorkRequest
+	12, // 35: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
+	45, // 36: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
+	0,  // 37: fairshare.Lender.AwaitVisit:input_type -> fairshare.AwaitVisitRequest
+	2,  // 38: fairshare.Lender.AwaitOrders:input_type -> fairshare.AwaitOrdersRequest
+	46, // 39: fairshare.Lender.Copy:input_type -> fairshare.CopyRequest
+	47, // 40: fairshare.Lender.ReadCopy:input_type -> fairshare.ReadCopyRequest
+	48, // 41: fairshare.Lender.Adopt:input_type -> fairshare.PartReport
+	49, // 42: fairshare.Renderer.Render:input_type -> fairshare.RenderJob
+	50, // 43: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
+	51, // 44: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
+	19, // 45: fairshare.Courier.Relay:input_type -> fairshare.RelayRequest
+	52, // 46: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
+	53, // 47: fairshare.Ledger.Beat:output_type -> fairshare.BeatReply
+	18, // 48: fairshare.Ledger.Quiet:output_type -> fairshare.QuietReply
+	54, // 49: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
+	55, // 50: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
+	56, // 51: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
+	57, // 52: fairshare.Ledger.Holder:output_type -> fairshare.HolderReply
+	58, // 53: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
+	59, // 54: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
+	60, // 55: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
+	61, // 56: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
+	62, // 57: fairshare.Ledger.Hold:output_type -> fairshare.HoldReply
+	63, // 58: fairshare.Ledger.Announce:output_type -> fairshare.AnnounceReply
+	64, // 59: fairshare.Ledger.Locate:output_type -> fairshare.Manifest
+	65, // 60: fairshare.Ledger.LocateCollection:output_type -> fairshare.CollectionManifest
+	11, // 61: fairshare.Ledger.Collect:output_type -> fairshare.CollectReply
+	7,  // 62: fairshare.Witness.Doubt:output_type -> fairshare.DoubtReply
+	9,  // 63: fairshare.Witness.Lease:output_type -> fairshare.LeaseLeftReply
+	40, // 64: fairshare.Witness.Recall:output_type -> fairshare.Recollections
+	66, // 65: fairshare.Leader.Report:output_type -> fairshare.Grants
+	67, // 66: fairshare.Leader.Gate:output_type -> fairshare.GateReply
+	5,  // 67: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
+	62, // 68: fairshare.Leader.Hold:output_type -> fairshare.HoldReply
+	63, // 69: fairshare.Leader.Announce:output_type -> fairshare.AnnounceReply
+	68, // 70: fairshare.Leader.Work:output_type -> fairshare.WorkReply
+	69, // 71: fairshare.Leader.SearchWork:output_type -> fairshare.SearchWorkReply
+	13, // 72: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
+	70, // 73: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
+	1,  // 74: fairshare.Lender.AwaitVisit:output_type -> fairshare.AwaitVisitReply
+	3,  // 75: fairshare.Lender.AwaitOrders:output_type -> fairshare.AwaitOrdersReply
+	71, // 76: fairshare.Lender.Copy:output_type -> fairshare.CopyReply
+	72, // 77: fairshare.Lender.ReadCopy:output_type -> fairshare.ReadCopyReply
+	73, // 78: fairshare.Lender.Adopt:output_type -> fairshare.PartAnswer
+	74, // 79: fairshare.Renderer.Render:output_type -> fairshare.RenderReply
+	75, // 80: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
+	76, // 81: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
+	20, // 82: fairshare.Courier.Relay:output_type -> fairshare.RelayReply
+	46, // [46:83] is the sub-list for method output_type
+	9,  // [9:46] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
 	9,  // [9:9] is the sub-list for extension extendee
 	0,  // [0:9] is the sub-list for field type_name

@@ -26,6 +26,7 @@ const (
 	Ledger_Leave_FullMethodName            = "/fairshare.Ledger/Leave"
 	Ledger_Watch_FullMethodName            = "/fairshare.Ledger/Watch"
 	Ledger_Commit_FullMethodName           = "/fairshare.Ledger/Commit"
+	Ledger_Holder_FullMethodName           = "/fairshare.Ledger/Holder"
 	Ledger_Accuse_FullMethodName           = "/fairshare.Ledger/Accuse"
 	Ledger_Seal_FullMethodName             = "/fairshare.Ledger/Seal"
 	Ledger_Settle_FullMethodName           = "/fairshare.Ledger/Settle"
@@ -50,6 +51,8 @@ type LedgerClient interface {
 	Leave(ctx context.Context, in *wire.LeaveRequest, opts ...grpc.CallOption) (*wire.LeaveReply, error)
 	Watch(ctx context.Context, in *wire.WatchRequest, opts ...grpc.CallOption) (*wire.WatchReply, error)
 	Commit(ctx context.Context, in *wire.CommitRequest, opts ...grpc.CallOption) (*wire.CommitReply, error)
+	// Holder is how a part finds its root.
+	Holder(ctx context.Context, in *wire.HolderRequest, opts ...grpc.CallOption) (*wire.HolderReply, error)
 	Accuse(ctx context.Context, in *wire.AccuseRequest, opts ...grpc.CallOption) (*wire.AccuseReply, error)
 	Seal(ctx context.Context, in *wire.SealRequest, opts ...grpc.CallOption) (*wire.SealReply, error)
 	Settle(ctx context.Context, in *wire.SettleRequest, opts ...grpc.CallOption) (*wire.SettleReply, error)
@@ -128,6 +131,16 @@ func (c *ledgerClient) Commit(ctx context.Context, in *wire.CommitRequest, opts 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(wire.CommitReply)
 	err := c.cc.Invoke(ctx, Ledger_Commit_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) Holder(ctx context.Context, in *wire.HolderRequest, opts ...grpc.CallOption) (*wire.HolderReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.HolderReply)
+	err := c.cc.Invoke(ctx, Ledger_Holder_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -237,6 +250,8 @@ type LedgerServer interface {
 	Leave(context.Context, *wire.LeaveRequest) (*wire.LeaveReply, error)
 	Watch(context.Context, *wire.WatchRequest) (*wire.WatchReply, error)
 	Commit(context.Context, *wire.CommitRequest) (*wire.CommitReply, error)
+	// Holder is how a part finds its root.
+	Holder(context.Context, *wire.HolderRequest) (*wire.HolderReply, error)
 	Accuse(context.Context, *wire.AccuseRequest) (*wire.AccuseReply, error)
 	Seal(context.Context, *wire.SealRequest) (*wire.SealReply, error)
 	Settle(context.Context, *wire.SettleRequest) (*wire.SettleReply, error)
@@ -277,6 +292,9 @@ func (UnimplementedLedgerServer) Watch(context.Context, *wire.WatchRequest) (*wi
 }
 func (UnimplementedLedgerServer) Commit(context.Context, *wire.CommitRequest) (*wire.CommitReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Commit not implemented")
+}
+func (UnimplementedLedgerServer) Holder(context.Context, *wire.HolderRequest) (*wire.HolderReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Holder not implemented")
 }
 func (UnimplementedLedgerServer) Accuse(context.Context, *wire.AccuseRequest) (*wire.AccuseReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Accuse not implemented")
@@ -429,6 +447,24 @@ func _Ledger_Commit_Handler(srv interface{}, ctx context.Context, dec func(inter
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LedgerServer).Commit(ctx, req.(*wire.CommitRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_Holder_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.HolderRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).Holder(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_Holder_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).Holder(ctx, req.(*wire.HolderRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -625,6 +661,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Commit",
 			Handler:    _Ledger_Commit_Handler,
+		},
+		{
+			MethodName: "Holder",
+			Handler:    _Ledger_Holder_Handler,
 		},
 		{
 			MethodName: "Accuse",

@@ -140,6 +140,11 @@ func (c *Client) Announce(ctx context.Context, report *wire.RendererReport) erro
 	return err
 }
 
+// Holder says who holds a partition. It makes only one attempt, and the answer may be out of date.
+func (c *Client) Holder(ctx context.Context, partition wire.PartitionID) (*wire.HolderReply, error) {
+	return call(ctx, c, timing.RenewTimeout, rpc.LedgerClient.Holder, &wire.HolderRequest{Partition: string(partition)})
+}
+
 // Archive tells where a crawl's archive lies. Each call makes only one attempt, since the crawl may be gone.
 func (c *Client) Archive(crawl string) archive.Source {
 	return func(ctx context.Context) (archive.Manifest, error) {

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -154,29 +156,43 @@ func (s *Service) changeState(ctx context.Context, caller httpapi.Caller, id str
 // awaitingHolder returns a write that also waits until the crawl's requests follow it.
 func (s *Service) awaitingHolder(do write) write {
 	return func(ctx context.Context, call *ledger.Call, id, key string) (ledger.Crawl, error) {
-		address, token := ledger.Ask2(s.cfg.Ledger, (*rules.Crawls).Holder, id)
+		before := ledger.Ask(s.cfg.Ledger, (*rules.Crawls).Holdings, id)
+		if before == nil {
+			before = []rules.Holding{{}}
+		}
 		c, err := do(ctx, call, id, key)
 		if err != nil || failpoint.On("unawaited-change") {
 			return c, err
 		}
 		if crawl.State(c.Record.State) == crawl.Cancelled {
-			token++ // cancelling raises it, to fence the holder
+			before[0].Token++ // cancelling raises it, to fence the holder
 		}
 		ctx, cancel := context.WithTimeout(ctx, timing.AwaitHolderFor)
 		defer cancel()
 		// Under another token, the holder that we know is not the one that matters.
-		if c.Head.Token != token || address != "" && !s.holderConfirms(ctx, address, c) {
+		replaced := func(part rules.Holding) bool {
+			return ledger.Ask(s.cfg.Ledger, (*rules.Crawls).Holding, string(part.Partition)).Token != part.Token
+		}
+		if c.Head.Token != before[0].Token || slices.ContainsFunc(before[1:], replaced) || !s.holdersConfirm(ctx, before, c) {
 			<-ctx.Done() // even a dead holder may have borrowers
 		}
 		return c, nil
 	}
 }
 
-// holderConfirms reports whether the worker at address says in time that it follows c.
-func (s *Service) holderConfirms(ctx context.Context, address string, c ledger.Crawl) bool {
-	request := &rpc.AwaitOrdersRequest{Crawl: c.ID, Version: c.Version}
-	_, err := rpc.NewLenderClient(s.cfg.Network.Conn(address)).AwaitOrders(ctx, request)
-	return err == nil
+// holdersConfirm reports whether the holders of a crawl's partitions say in time that they follow c. A root makes no requests, and is not asked.
+func (s *Service) holdersConfirm(ctx context.Context, holdings []rules.Holding, c ledger.Crawl) bool {
+	var calls errgroup.Group
+	for _, h := range holdings {
+		if h.Address != "" && h.Partition.IsPart() == c.Head.Divided {
+			calls.Go(func() error {
+				request := &rpc.AwaitOrdersRequest{Crawl: string(h.Partition), Version: c.Version}
+				_, err := rpc.NewLenderClient(s.cfg.Network.Conn(h.Address)).AwaitOrders(ctx, request)
+				return err
+			})
+		}
+	}
+	return calls.Wait() == nil
 }
 
 // awaitStop holds back the answer to a repeated cancel. It may be the first answer that

@@ -200,5 +200,14 @@ func (s *Service) Partitions(ctx context.Context, caller httpapi.Caller, id stri
 	if err != nil {
 		return nil, err
 	}
-	return []api.Partition{{ID: string(c.Head.PartitionID()), Worker: httpapi.Optional(c.Worker), Token: c.Token}}, nil
+	partitions := []api.Partition{{ID: string(c.Head.PartitionID()), Worker: httpapi.Optional(c.Worker), Token: c.Token}}
+	if !c.Head.Divided {
+		return partitions, nil
+	}
+	s.cfg.Ledger.AllowBackup(ctx)
+	parts, err := ledger.Ask2(s.cfg.Ledger, (*rules.Crawls).ShownParts, c)
+	for _, part := range parts {
+		partitions = append(partitions, api.Partition{ID: string(part.Partition), Worker: httpapi.Optional(part.Worker), Token: part.Token})
+	}
+	return partitions, err
 }

@@ -1,0 +1,183 @@
+package rules
+
+// A divided crawl has a head for each of its parts, beside its own, which is its root's. All share the crawl's record.
+//
+// No change of the record writes a part's head. A part needs a holder while its crawl runs, so it becomes an orphan when the
+// crawl starts, and is told to let go when the crawl stops. Each decision on a part depends on the record.
+// Users, the catalog and sealing see only the root's head, which has the sums of what the root has adopted.
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// MaxParts is the most parts with which a crawl begins. The heads of a whole AdmissionBatch fit into one transaction.
+const MaxParts = 64
+
+// mayBeDivided is false for the crawls that one holder must see whole.
+func mayBeDivided(spec *crawl.Spec) bool {
+	return !spec.IsImport() && !spec.IsRetry() && !spec.IsSignedIn() && spec.OnlyNew == nil
+}
+
+// enterInParts is enter for a new crawl that fetches pages. It also makes the heads of its parts, if it is to have any.
+func (a *Admission) enterInParts(s Submission, record *wire.CrawlRecord, root *wire.Head) error {
+	parts, token := a.partsFor(s), root.Token
+	root.Divided = parts > 0
+	if err := a.enter(s.ID, record, root); err != nil {
+		return err
+	}
+	for i := range parts {
+		part := string(wire.PartID(s.ID, i+1))
+		buckets := &wire.Buckets{First: int32(i * wire.AllBuckets / parts), End: int32((i + 1) * wire.AllBuckets / parts)}
+		a.t.put(keyHead+part, &wire.Head{Partition: part, Token: token, Position: &wire.Position{}, Buckets: buckets})
+	}
+	return nil
+}
+
+// partsFor returns the number of parts with which a crawl begins, or zero.
+func (a *Admission) partsFor(s Submission) int {
+	if !mayBeDivided(&s.Spec) {
+		return 0
+	}
+	return min(a.config.Parts, MaxParts)
+}
+
+func (c *crawlState) isPart() bool { return c.root != nil }
+
+// isDivided is true of a root and of its parts.
+func (c *crawlState) isDivided() bool { return c.isPart() || c.head.GetDivided() }
+
+// whole returns the crawl to which a partition belongs.
+func (c *crawlState) whole() *crawlState { return cmp.Or(c.root, c) }
+
+// partitions returns a crawl's own, and then its parts.
+func (c *crawlState) partitions() []*crawlState { return append([]*crawlState{c}, c.parts...) }
+
+// partitionEntry is crawlEntry for any partition.
+func (s *Crawls) partitionEntry(id string) *crawlState {
+	if !wire.PartitionID(id).IsPart() {
+		return s.crawlEntry(id)
+	}
+	if s.parts[id] == nil {
+		root := s.crawlEntry(wire.PartitionID(id).Crawl())
+		s.parts[id] = &crawlState{id: id, settings: root.settings, root: root}
+		root.parts = append(root.parts, s.parts[id])
+		slices.SortFunc(root.parts, func(a, b *crawlState) int { return wire.PartitionID(a.id).Number() - wire.PartitionID(b.id).Number() })
+	}
+	return s.parts[id]
+}
+
+// forgetPart drops the entry of a part whose head has been deleted.
+func (s *Crawls) forgetPart(part *crawlState) {
+	delete(s.parts, part.id)
+	part.root.parts = slices.DeleteFunc(part.root.parts, func(other *crawlState) bool { return other == part })
+}
+
+// anyPartition returns a crawl or a part, or nil.
+func (s *Crawls) anyPartition(id string) *crawlState { return cmp.Or(s.byID[id], s.parts[id]) }
+
+// partition returns a crawl or a part on which the decision now depends, or nil.
+func (s *Crawls) partition(t *Tx, id string) *crawlState {
+	t.depend(keyHead + id)
+	if part := s.parts[id]; part != nil {
+		t.depend(keyCrawl + part.root.id) // and not the root's head, which each of its commits changes
+		return part
+	}
+	return s.byID[id]
+}
+
+// putPartition is putCrawl for any partition. The decision must not have written the root's head.
+func (s *Crawls) putPartition(t *Tx, c *crawlState, record *wire.CrawlRecord, head *wire.Head) {
+	if c.isPart() {
+		t.put(keyHead+c.id, head)
+		head = s.crawl(t, c.root.id).head
+	}
+	s.putCrawl(t, c.whole().id, record, head)
+}
+
+// ranges says which part owns which buckets.
+func (c *crawlState) ranges() (ranges []*wire.PartRange) {
+	for _, part := range c.whole().parts {
+		ranges = append(ranges, &wire.PartRange{Partition: part.id, Buckets: part.head.Buckets})
+	}
+	return ranges
+}
+
+// lowerMaxPages checks a crawl's next max_pages against the pages that it has committed, which include those that its root has
+// yet to adopt. A lower limit voids the pages that the root has granted, since they may add up to more.
+func (s *Crawls) lowerMaxPages(t *Tx, c *crawlState, record *wire.CrawlRecord, limit *int64) (saved int64) {
+	if old := c.spec.Limits.MaxPages; !c.isDivided() || limit == nil || old != nil && *limit >= *old {
+		return c.head.Position.GetSaved()
+	}
+	record.LimitVersion++
+	for _, part := range c.parts {
+		saved += s.partition(t, part.id).head.Position.GetSaved()
+	}
+	return saved
+}
+
+// dropParts deletes the heads of an ended crawl's parts, and keeps their last tokens in the root's, unless that is nil.
+func (s *Crawls) dropParts(t *Tx, c *crawlState, root *wire.Head) {
+	for _, part := range c.parts {
+		if t.delete(keyHead + part.id); root != nil {
+			root.PartTokens = append(slices.Clip(root.PartTokens), s.partition(t, part.id).head.Token)
+		}
+	}
+}
+
+// A Holding says who holds a partition.
+type Holding struct {
+	Partition wire.PartitionID
+	Worker    string // its name; empty if there is none with a live lease
+	Lease     string // its id
+	Address   string // where it listens
+	Token     int64
+}
+
+func (s *Crawls) holdingOf(head *wire.Head) Holding {
+	h := Holding{Partition: head.PartitionID(), Token: head.GetToken()}
+	if lease := s.workers.leases[head.GetHolder()]; lease != nil {
+		h.Worker, h.Lease, h.Address = lease.Lease.Name, lease.Lease.Id, lease.Lease.Address
+	}
+	return h
+}
+
+// Holding returns the present holder of any partition.
+func (s *Crawls) Holding(id string) Holding {
+	if c := s.anyPartition(id); c != nil {
+		return s.holdingOf(c.head)
+	}
+	return Holding{}
+}
+
+// Holdings returns the present holders of all a crawl's partitions, its own first.
+func (s *Crawls) Holdings(id string) (holdings []Holding) {
+	if c := s.byID[id]; c != nil {
+		for _, p := range c.partitions() {
+			holdings = append(holdings, s.holdingOf(p.head))
+		}
+	}
+	return holdings
+}
+
+// ShownParts returns the holders of a crawl's parts as users are shown them: see Crawl.Token.
+func (s *Crawls) ShownParts(c Crawl) (holdings []Holding, _ error) {
+	tokens := c.Head.GetPartTokens()
+	if latest := s.byID[c.ID]; latest != nil {
+		tokens = latest.head.PartTokens
+		for _, part := range latest.parts {
+			backedUp := s.backedUpHead(part)
+			if backedUp == nil {
+				return nil, errNotBackedUp
+			}
+			holdings = append(holdings, s.holdingOf(backedUp.last))
+		}
+	}
+	for i, token := range tokens {
+		holdings = append(holdings, Holding{Partition: wire.PartID(c.ID, i+1), Token: token})
+	}
+	return holdings, nil
+}
