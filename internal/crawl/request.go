@@ -54,6 +54,7 @@ const (
 	Agrees        Detail = 86 // it lies BehindNotice, at the URL by which a visitor agrees. The cookies of its redirects are that consent
 	SavedIn       Detail = 95 // the crawl from which a retry reads it, in place of asking for it. It has another key. See package retried
 	SurveyFrom    Detail = 96 // it is no request, but stands for that crawl's pages from this offset on
+	PartOf        Detail = 99 // the page of a frame's frame, as the sample of advertising names it
 	Skipped       Detail = 98 // a segment of a film that was put off, after so many others of its track
 )
 

@@ -3,6 +3,7 @@ package partition
 // This file decides which pages get their advertising. It judges the links in a page's text, and a renderer those of the page's scripts.
 
 import (
+	"encoding/binary"
 	"slices"
 	"strings"
 
@@ -23,9 +24,25 @@ const (
 // It is not committed. If it is lost or full, it begins again, and a few more pages get their advertising.
 type adSample map[uint64][sampledPages]uint64
 
-// takes reports whether a page is in the sample, to which it adds the page if there is room.
-func (s *adSample) takes(url string) bool {
-	site, page := xxh3.HashString(strings.TrimPrefix(weburl.Host(url), "www.")), xxh3.HashString(url)
+// sampleKeyBytes is the length of a sampleKey.
+const sampleKeyBytes = 16
+
+// sampleKey names the page that an entry is, or is a part of, by the hashes of its site and its URL.
+// It is empty if the page is not known, as for a frame's frame in a seed.
+func sampleKey(e crawl.Entry) (key string, isSeed bool) {
+	if e.IsEmbed() {
+		e = crawl.Entry{URL: e.Via, Path: e.Path[:len(e.Path)-1], Details: e.Details}
+	}
+	if e.IsEmbed() {
+		return e.Details.Get(crawl.PartOf), false
+	}
+	site := binary.BigEndian.AppendUint64(nil, xxh3.HashString(strings.TrimPrefix(weburl.Host(e.URL), "www.")))
+	return string(binary.BigEndian.AppendUint64(site, xxh3.HashString(e.URL))), e.IsSeed()
+}
+
+// takes reports whether the page with a sampleKey is in the sample, to which it adds the page if there is room.
+func (s *adSample) takes(key string) bool {
+	site, page := binary.BigEndian.Uint64([]byte(key)), binary.BigEndian.Uint64([]byte(key[8:]))
 	pages, known := (*s)[site]
 	free := slices.Index(pages[:], 0)
 	if has := slices.Contains(pages[:], page); has || free < 0 {
@@ -49,15 +66,29 @@ func (t *Terms) IsAdvertising(servers adservers.List, from crawl.Entry, link cra
 	return string(host) != own && servers.Has(string(host)) && !servers.Has(own) && !t.Scope.CoversHost(string(host)) && !t.Trust.HasSeedAt(string(link.URL))
 }
 
-// getsAds reports whether a page gets its advertising. For a frame or a stylesheet, it judges the page that has embedded it.
+// getsAds reports whether a page gets its advertising. For an embed, it judges the page of which that is a part.
 func (p *intake) getsAds(from crawl.Entry) bool {
 	if p.spec.Ads != crawl.AdsSample {
 		return p.spec.Ads != crawl.AdsNone
 	}
-	if from.IsEmbed() {
-		from = crawl.Entry{URL: from.Via, Path: from.Path[:len(from.Path)-1]}
+	key, isSeed := sampleKey(from)
+	return len(key) != sampleKeyBytes || p.adSample.takes(key) || isSeed
+}
+
+// withPage tells the frames of a frame, and the target of its redirect, which page they are a part of.
+func withPage(from crawl.Entry, links crawl.Links) crawl.Links {
+	key, isSeed := sampleKey(from)
+	if isSeed || key == "" {
+		return links
 	}
-	return from.IsEmbed() || p.adSample.takes(from.URL) || from.IsSeed() // An embed's embed does not know its page.
+	var told crawl.LinksBuilder
+	for link := range links.Each() {
+		if (link.Hop == crawl.HopEmbed || link.Hop == crawl.HopRedirect) && !crawl.IsNamedLikeAFile(link.URL) {
+			link.Details = link.Details.With(crawl.PartOf, key)
+		}
+		told.AddLink(link)
+	}
+	return told.Links()
 }
 
 // withoutAds returns those of a page's links that the crawl's setting allows.
@@ -73,7 +104,9 @@ func (p *intake) withoutAds(from crawl.Entry, links crawl.Links) crawl.Links {
 		}
 		return isLeft
 	})
-	p.noteAdsLeftOut(left, from.URL)
+	if p.noteAdsLeftOut(left, from.URL); p.spec.Ads == crawl.AdsSample && from.IsEmbed() {
+		return withPage(from, links)
+	}
 	return links
 }
 

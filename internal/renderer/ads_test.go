@@ -10,7 +10,6 @@ import (
 
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 const advertisedPages = 24
@@ -101,19 +100,20 @@ func TestABannerInAFramesFrameIsSampled(t *testing.T) {
 		case strings.HasPrefix(path, "/outer/"):
 			fmt.Fprintf(w, `<!DOCTYPE html><img src="//ib.adnxs.com/framed?%s"><iframe src="/inner%[1]s"></iframe>`, path)
 		case strings.HasPrefix(path, "/inner/"):
-			fmt.Fprintf(w, `<!DOCTYPE html><img src="//ib.adnxs.com/nested?%s">`, path)
+			fmt.Fprintf(w, `<!DOCTYPE html><img src="//ib.adnxs.com/nested?%s"><iframe src="/moved%[1]s"></iframe>`, path)
+		case strings.HasPrefix(path, "/moved/"):
+			http.Redirect(w, r, "/last"+path, http.StatusFound)
+		case strings.HasPrefix(path, "/last/"):
+			fmt.Fprintf(w, `<!DOCTYPE html><img src="//ib.adnxs.com/deepest?%s">`, path)
 		}
 	})
-	request := localtest.Hasty("http://a.test/")
+	request := localtest.Hasty("http://a.test/", "http://b.test/news/seed")
 	request.Render = new(crawl.RenderOff)
 	web.Finished(t, request)
 	got := web.take("GET")
-	if countWith(got, "/top?") != 3 || countWith(got, "/framed?") != 3 || countWith(got, "/nested?") < 3 {
-		t.Fatalf("it asked for %q", got)
+	for _, banner := range []string{"/top?", "/framed?", "/nested?", "/deepest?"} {
+		if countWith(got, banner) != 4 {
+			t.Errorf("%s is not that of the seed and of three more pages: %q", banner, got)
+		}
 	}
-	var breach error
-	if nested := countWith(got, "/nested?"); nested > 3 {
-		breach = fmt.Errorf("it fetched the innermost banners of %d pages", nested)
-	}
-	knownbug.Shows(t, "2385", breach)
 }

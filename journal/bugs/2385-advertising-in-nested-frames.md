@@ -1,13 +1,13 @@
 # 2385. Advertising in a frame within a frame is not sampled
 
-Status: open
+Status: mended
 
 **Found by** an independent check of `ads`. No release had the setting.
 
-**Shows as** a request to an advertising server for every page of a site, under `ads: sample`. Each page has a frame, which has a frame with a banner. A banner in the page or in the outer frame is sampled, and `ads: none` leaves out all three.
+**Showed as** a request to an advertising server for every page of a site, under `ads: sample`. Each page has a frame, which has a frame with a banner. A banner in the page or in the outer frame is sampled, and `ads: none` leaves out all three.
 
 **Cause.** A queued URL knows only what embedded it. So `getsAds` cannot tell which page an inner frame belongs to, and fetches in doubt.
 
-**A way to mend it.** Let an embed inherit its page's verdict when it is queued.
+**Fix.** An embed hands 16 bytes that name its page to its own frames, and to the target of its redirect. The verdict itself is not handed down, since a page without advertising must not use up the sample. Links that are named like files get nothing, so a style sheet that another has imported still fetches in doubt.
 
-**Test.** `TestABannerInAFramesFrameIsSampled` in `internal/renderer` is expected to fail.
+**Test.** `TestABannerInAFramesFrameIsSampled` in `internal/renderer`.
