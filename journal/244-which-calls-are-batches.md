@@ -17,4 +17,4 @@ None of the losers was built.
 Numbers can name an action too, as in `?m=1` and `?m=2`. So a pager is spared nothing while a refused call fits its pattern. Such a list costs a load for each batch, as it did in format 12.
 
 ## What is left
-A page that reads with three POSTs which differ only in a digest makes that digest a cursor. A fourth, which only counts, is then sent. Format 12 sent it too if the page asked for all of them at once, but not if the page asked in turn ([bug 2402](bugs/2402-counter-after-three-digests.md)).
+A page that reads with three POSTs which differ only in a digest makes that digest a cursor. A fourth, which only counts, is then sent. Format 12 sent it too if the page asked for all of them at once, but not if the page asked in turn ([bug 2402](bugs/2402-counter-after-three-digests.md)). [Entry 278](278-a-name-is-written-and-a-cursor-is-not.md) mends that.

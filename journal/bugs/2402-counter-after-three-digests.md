@@ -1,7 +1,8 @@
 # 2402. A counter is sent after three reads that differ only in a digest
 
-Status: open
-Still wrong: If a page reads with three POSTs that differ only in a digest, a fourth POST with another digest is sent, even if it only counts a view.
+Status: mended
+
+**Showed as:** If a page reads with three POSTs that differ only in a digest, a fourth POST with another digest is sent, even if it only counts a view.
 
 **Found by** an independent check.
 
@@ -9,6 +10,6 @@ Still wrong: If a page reads with three POSTs that differ only in a digest, a fo
 
 **Partly new.** Format 12 sent the counter if the page made all four calls at once. It did not if the page made them in turn.
 
-**Fix.** None was attempted. Testing every such call would cost a list with a cursor one load for each batch.
+**Fix.** A word that the page has got by GET is no cursor, and calls that differ in a word share no tripwire. See [entry 278](../278-a-name-is-written-and-a-cursor-is-not.md), which also says what is left.
 
-**Test.** `TestACounterIsNotSentAfterThreeReadsThatDifferInADigest` in `internal/renderer/browser` is expected to fail.
+**Test.** `TestReadsAreSentAndACounterIsNotAlthoughAllDifferOnlyInADigest` in `internal/renderer/browser`.

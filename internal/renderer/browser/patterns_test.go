@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func TestACallFitsAPatternOnlyIfItDiffersInNumbersOrInACursor(t *testing.T) {
@@ -64,48 +63,42 @@ func TestACounterIsNotSentForLookingLikeAListsBatch(t *testing.T) {
 	}
 }
 
-func TestACounterIsNotSentAfterThreeReadsThatDifferInADigest(t *testing.T) {
+func TestReadsAreSentAndACounterIsNotAlthoughAllDifferOnlyInADigest(t *testing.T) {
 	t.Parallel()
 	b := start(t, roomy)
-	s := scripted(`const post = id => fetch('/api', {method: 'POST', body: JSON.stringify({id, page: 1})}).then(r => r.json());
-		const read = id => post(id).then(r => add('<a style="display:block" href=/item/' + id + '>' + r.title + '</a>'));
-		read('9f86d0').then(() => read('2c26b4')).then(() => read('fcde2b')).then(() => post('a777b'))`)
-	var got Result
-	for loads := 0; loads == 0 || len(got.Missed) > 0 && loads < maxLoads; loads++ {
-		got = s.renderOnce(t, b, Page{Clicks: crawl.ClicksSafe, Posts: crawl.PostsReads})
-		s.wait(Wait{Result: got})
-	}
-	if !slices.Contains(got.Links, Link{home + "item/fcde2b", crawl.HopLink}) {
-		t.Fatalf("it found only %v", got.Links)
-	}
-	var breach error
-	for url := range s.saved {
-		if strings.Contains(url, "a777b") {
-			breach = fmt.Errorf("the counter was sent: %s", url)
+	const tools = `const post = id => fetch('/api', {method: 'POST', body: JSON.stringify({id, page: 1})}).then(r => r.json()),
+		read = id => post(id).then(r => add('<a style="display:block" href=/item/' + id + '>' + r.title + '</a>')),
+		reads = () => read('9f86d0').then(() => read('2c26b4')).then(() => read('fcde2b')), atOnce = () => ['9f86d0', '2c26b4', 'fcde2b'].map(read);`
+	for name, script := range map[string]string{
+		"after the reads":         `reads().then(() => post('a777b'))`,
+		"before the reads":        `post('a777b').then(reads, reads)`,
+		"first of four at once":   `post('a777b'), atOnce()`,
+		"last of four at once":    `atOnce(), post('a777b')`,
+		"that data names":         `get('/names.json').then(names => reads().then(() => post(names.count)))`,
+		"in a script that's kept": `document.write('<script src=/count.js><\/script>'); reads().then(() => count())`,
+	} {
+		s := scripted(tools + script)
+		s.live[home+"names.json"] = ok("application/json", `{"count": "a777b"}`)
+		s.live[home+"count.js"] = ok("text/javascript", `const count = () => post('a777b')`)
+		var got Result
+		for loads := 0; loads == 0 || len(got.Missed) > 0 && loads < maxLoads; loads++ {
+			got = s.renderOnce(t, b, Page{Crawl: "a", Clicks: crawl.ClicksSafe, Posts: crawl.PostsReads})
+			s.wait(Wait{Result: got})
+		}
+		for _, id := range []string{"9f86d0", "2c26b4", "fcde2b"} {
+			if !slices.Contains(got.Links, Link{home + "item/" + id, crawl.HopLink}) {
+				t.Errorf("beside a counter %s it found only %v", name, got.Links)
+			}
+		}
+		if len(got.Uncaptured) == 0 {
+			t.Errorf("a counter %s was not reported", name)
+		}
+		for url := range s.saved {
+			if strings.Contains(url, "a777b") {
+				t.Errorf("a counter %s was sent: %s", name, url)
+			}
 		}
 	}
-	knownbug.Shows(t, "2402", breach)
-}
-
-func TestAReadIsSentAfterACounterThatDiffersInADigest(t *testing.T) {
-	t.Parallel()
-	b := start(t, roomy)
-	s := scripted(`const post = id => fetch('/api', {method: 'POST', body: JSON.stringify({id, page: 1})});
-		const read = () => post('9f86d0').then(r => r.json()).then(r => add('<a href=/item/1>' + r.title + '</a>'));
-		add('<a href=/item/0>First</a>'), post('a777b').then(read, read)`)
-	var got Result
-	for loads := 0; loads == 0 || len(got.Missed) > 0 && loads < maxLoads; loads++ {
-		got = s.renderOnce(t, b, Page{Clicks: crawl.ClicksSafe, Posts: crawl.PostsReads})
-		s.wait(Wait{Result: got})
-	}
-	if !slices.Contains(got.Links, Link{home + "item/0", crawl.HopLink}) {
-		t.Fatalf("it found only %v", got.Links)
-	}
-	var breach error
-	if !slices.Contains(got.Links, Link{home + "item/1", crawl.HopLink}) {
-		breach = fmt.Errorf("it found only %v", got.Links)
-	}
-	knownbug.Shows(t, "2403", breach)
 }
 
 func TestEveryClockOfAPageShowsTheDayOfItsCapture(t *testing.T) {

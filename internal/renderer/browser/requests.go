@@ -65,6 +65,7 @@ type resource struct {
 	key        string
 	name       string        // under which the archive has it
 	forScripts bool          // It is a script, or a script has asked for it as data.
+	hasText    bool          // It is that, or a document.
 	apart      crawl.Details // see the function of that name
 	gotPage    bool          // It is a script's own request, and has got a visitor's page.
 	gotOthers  bool          // It has got a visitor's answer in place of its variant.
@@ -147,8 +148,9 @@ type requests struct {
 	variants   map[string]int // by path
 	linked     map[Link]bool
 	routes     map[string]bool
-	tripped    map[string]bool           // by the marks of the tripwires that were laid
-	proven     patterns[string]          // by kindOfPost, of the calls that need no tripwire
+	tripped    map[string]bool  // by the marks of the tripwires that were laid
+	proven     patterns[uint32] // by kindOfPost, of the calls that need no tripwire
+	written    written
 	documents  map[cdp.FrameID]*resource // the latest of each frame
 	textAt     string                    // the address that the page had once it had loaded
 	posted     *posted
@@ -285,6 +287,7 @@ func (r *requests) decide(ctx context.Context, q request, mainFrame bool) func()
 	}
 	res.Used = res.Used || !q.isPrefetch()
 	res.forScripts = res.forScripts || !q.isLeaf() && q.ResourceType != "Document" && q.ResourceType != "Stylesheet"
+	res.hasText = res.hasText || res.forScripts || q.ResourceType == "Document"
 	if res.repeats++; res.repeats > maxVariants && q.isCall() { // Any answer would only make it ask again.
 		r.ignoresAny = true
 		return nil
@@ -313,7 +316,7 @@ func (r *requests) resourceFor(q request, url string, details crawl.Details, pro
 		r.countRepeat(q, url)
 	}
 	if !prompted && r.page.seemsToRead(q, url) {
-		res.wire = wireOf(url, details)
+		res.wire = wireOf(res.Miss)
 	}
 	r.resources[id], r.asked[key], r.order = res, true, append(r.order, res)
 	return res
@@ -355,6 +358,8 @@ func (r *requests) load(ctx context.Context, res *resource) (answer response) {
 				res.gotOthers = i > 0 && needsOwnAnswer(res.apart, res.gotPage)
 				if r.answered++; res.wire != "" && res.Details.Get(crawl.Method) != "" { // The crawl has sent it, so its like has tripped a wire before.
 					r.proven.learn(kindOfPost(res.Miss), res.Miss)
+				} else if res.Details.Get(crawl.Method) == "" && res.hasText {
+					r.written.add(name, answer.body)
 				}
 			})
 			r.noteCookies(answer)
@@ -366,9 +371,10 @@ func (r *requests) load(ctx context.Context, res *resource) (answer response) {
 		r.cut("it asks one path more than %d queries, such as %s %.200s", maxVariants, cmp.Or(res.Details.Get(crawl.Method), "GET"), res.URL)
 		r.locked(func() { r.lacks = true })
 	case errors.Is(err, ErrMissing):
+		isBatch := r.isNextBatch(ctx, res)
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		if res.missed = true; r.tripped[res.wire] || res.wire != "" && r.proven.byKind[kindOfPost(res.Miss)].fits(res.Miss) {
+		if res.missed = true; r.tripped[res.wire] || isBatch {
 			res.wire = ""
 		} else if res.wire != "" {
 			answer = r.tripwire(res.wire)

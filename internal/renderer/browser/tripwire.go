@@ -33,16 +33,20 @@ func (p Page) seemsToRead(q request, url string) bool {
 	return call.Judge() == post.SeemsToRead && !p.mayChange(call)
 }
 
-// wireOf returns a request's mark. Those that differ only in their numbers share one.
-func wireOf(url string, details crawl.Details) string {
-	return fmt.Sprint(decoyMark, "-", details.Get(crawl.Method), crc32.ChecksumIEEE([]byte(names.ReplaceAllString(url+" "+details.Get(crawl.Body), "*"))))
+// wireOf returns a call's mark. Only calls with the same words share one, and they differ in numbers alone.
+func wireOf(call Miss) string {
+	sum := crc32.NewIEEE()
+	for _, word := range wordsOf(call) {
+		fmt.Fprintln(sum, word)
+	}
+	return fmt.Sprint(decoyMark, "-", call.Details.Get(crawl.Method), sum.Sum32())
 }
 
 var base64Text = regexp.MustCompile(`[A-Za-z0-9+/%]{16,}=*`)
 
-// kindOfPost is wireOf for a POST whose body may have a cursor in base64, which can lack digits between its signs.
-func kindOfPost(call Miss) string {
-	return wireOf(call.URL, call.Details.With(crawl.Body, base64Text.ReplaceAllString(call.Details.Get(crawl.Body), "0")))
+// kindOfPost is the same for the POSTs that may be one list's. A cursor has a digit, or is in base64, which can lack digits between its signs.
+func kindOfPost(call Miss) uint32 {
+	return crc32.ChecksumIEEE([]byte(names.ReplaceAllString(call.Details.Get(crawl.Method)+call.URL+" "+base64Text.ReplaceAllString(call.Details.Get(crawl.Body), "0"), "*")))
 }
 
 // tripwire fails for all but the first of a mark, or a list that takes any text for a page would ask for page after page.
