@@ -29,10 +29,14 @@ const (
 func scheduleCommand() *cobra.Command {
 	list := &cobra.Command{Use: "list", Short: "List schedules, newest first", Args: cobra.NoArgs}
 	show := &cobra.Command{Use: "show SCHEDULE", Short: "Show a schedule, and what became of its last run", Args: cobra.ExactArgs(1)}
+	run := &cobra.Command{Use: "run SCHEDULE", Short: "Make a run now, and print its id. The schedule's times stay", Args: cobra.ExactArgs(1)}
 	remove := &cobra.Command{Use: "delete SCHEDULE", Short: "Delete a schedule. Its crawls stay", Args: cobra.ExactArgs(1)}
 	return parent("schedule", "Make a crawl again and again",
 		scheduleCreateCommand(), scheduleSetCommand(), scheduleSeedsCommand(), scheduleAddSeedsCommand(), scheduleRemoveSeedsCommand(),
 		pausing("pause", "Make no runs, and delete none, until it is resumed", true), pausing("resume", "Make runs again", false),
+		withCall(run, func(ctx context.Context, c *client.Client, args []string) (api.Crawl, error) {
+			return c.RunSchedule(ctx, args[0])
+		}, func(w io.Writer, c api.Crawl) { row(w, c.ID) }),
 		withCall(list, func(ctx context.Context, c *client.Client, _ []string) (api.SchedulePage, error) {
 			all, err := c.ListSchedules(ctx)
 			return api.SchedulePage{Schedules: all}, err

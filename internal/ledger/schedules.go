@@ -40,6 +40,19 @@ func (l *Ledger) ScheduleOfKey(tenant, key string) string {
 	return l.CrawlOfKey("schedule/"+tenant, key)
 }
 
+// RunSchedule is rules.Admission.RunNow, and returns the id of the run. It takes the name of the token that asks.
+func (l *Ledger) RunSchedule(ctx context.Context, call *Call, tenant, id, by, key string) (made string, _ error) {
+	run := rules.Submission{ID: newID(), CreatedBy: by, Request: requestDigest("schedule-run/"+id, key)}
+	err := l.apply(ctx, Latest, call, &applicant{subject: id, tenant: tenant, decide: func(a *rules.Admission) (err error) {
+		made, err = a.RunNow(id, run)
+		return err
+	}})
+	if err != nil {
+		return "", err
+	}
+	return made, nil
+}
+
 func scheduleChange(id, key string) string { return requestDigest("schedule-change/"+id, key) }
 
 // HasScheduleChange reports whether a change with an idempotency key has been made.

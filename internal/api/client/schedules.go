@@ -18,6 +18,11 @@ func (c *Client) UpdateSchedule(ctx context.Context, id string, patch api.Schedu
 	return call[api.Schedule](ctx, c, request{method: http.MethodPatch, path: "/v1/schedules/" + url.PathEscape(id), header: newKey(), body: patch})
 }
 
+// RunSchedule makes one run of a schedule now, however many tries that takes.
+func (c *Client) RunSchedule(ctx context.Context, id string) (api.Crawl, error) {
+	return call[api.Crawl](ctx, c, request{method: http.MethodPost, path: "/v1/schedules/" + url.PathEscape(id) + "/run", header: newKey()})
+}
+
 // Schedule returns a schedule, and what became of its last run.
 func (c *Client) Schedule(ctx context.Context, id string) (api.Schedule, error) {
 	return get[api.Schedule](ctx, c, "/v1/schedules/"+url.PathEscape(id))

@@ -137,3 +137,19 @@ func TestScheduleThatIsEditedAfterALostAnswerIsMadeAsEdited(t *testing.T) {
 	b.press("Make schedule")
 	b.sees("Every Monday at 05:00")
 }
+
+func TestAScheduleIsRunNow(t *testing.T) {
+	cluster, b := open(t)
+	s := must(cluster.Operator.CreateSchedule(t.Context(), api.ScheduleRequest{Cron: "@yearly", Paused: true, Crawl: localtest.Hasty(localtest.Seed("a.test", 100_000))}))
+	b.signIn(cluster.Token)
+	b.js(`location.hash = "/schedules/%s"`, s.ID)
+	b.press("Run now")
+	b.focus("Suspend")
+	b.js(`history.back()`)
+	b.press("Run now")
+	b.sees("has not ended; wait for it, or cancel it")
+	b.look("run-now")
+	if runs := must(cluster.Operator.ListCrawls(t.Context(), api.CrawlQuery{Schedule: s.ID, Limit: 10})).Crawls; len(runs) != 1 {
+		t.Errorf("it has %d runs", len(runs))
+	}
+}

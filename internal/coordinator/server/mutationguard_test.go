@@ -58,6 +58,7 @@ func mutationCases() map[string]mutationCase {
 		"delete-collection": {calls{collection}, "DELETE /v1/collections/c", calls{collection}, `/v1/collections "name":"c"`},
 		"create-schedule":   {nil, schedule, calls{"DELETE /v1/schedules/ID"}, `/v1/schedules "schedules":[]`},
 		"update-schedule":   {calls{schedule}, `PATCH /v1/schedules/ID {"paused": false}`, calls{`PATCH /v1/schedules/ID {"paused": true}`}, `/v1/schedules/ID "paused":true`},
+		"run-schedule":      {calls{strings.Replace(schedule, "a.test/", "NAME.test/100000/1", 1)}, "POST /v1/schedules/ID/run", calls{cancel, "DELETE /v1/crawls/ID"}, `/v1/crawls "crawls":[]`},
 		"delete-schedule":   {calls{schedule}, "DELETE /v1/schedules/ID", nil, `/v1/schedules "schedules":[]`},
 		"create-block":      {nil, block, calls{"DELETE /v1/blocks/ID"}, `/v1/blocks "blocks":[]`},
 		"delete-block":      {calls{block}, "DELETE /v1/blocks/ID", calls{block}, "/v1/blocks order"},

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/harborlight/fairshare/internal/cli/local/localtest"
 )
 
 func TestScheduleIsItsTenantsAloneAndShowsNoSecret(t *testing.T) {
@@ -54,4 +56,34 @@ func TestBadScheduleNamesItsField(t *testing.T) {
 		}
 	}
 	operator.want(200, "GET /v1/schedules", "").has(t, `{"schedules": []}`)
+}
+
+func TestAScheduleIsRunNowOnceAndKeepsItsTimes(t *testing.T) {
+	cluster, operator := start(t)
+	owner, neighbour := operator.as(cluster.Tenant(t, "owner")), operator.as(cluster.Tenant(t, "neighbour"))
+	as := func(role string) user {
+		return operator.as(owner.want(201, "POST /v1/tokens", fmt.Sprintf(`{"name": %q, "role": %[1]q}`, role)).json["token"])
+	}
+	curator, reader := as("curator"), as("reader")
+	owner.want(201, "POST /v1/collections", `{"name": "news"}`)
+	made := owner.want(201, "POST /v1/schedules", `{"cron": "0 3 29 2 *", "crawl": `+strings.Replace(endless, "{", `{"collection": "news", `, 1)+`}`)
+	path := made.Header.Get("Location")
+	neighbour.want(404, "POST "+path+"/run", "")
+	reader.want(403, "POST "+path+"/run", "")
+
+	run := curator.want(201, "POST "+path+"/run", "", "Idempotency-Key", "k")
+	run.has(t, fmt.Sprintf(`{"schedule": %q, "state": "running", "collection": "news", "created_by": "curator"}`, made.json["id"]))
+	curator.want(201, "POST "+path+"/run", "", "Idempotency-Key", "k").has(t, fmt.Sprintf(`{"id": %q}`, run.json["id"]))
+	curator.want(409, "POST "+path+"/run", "")
+	owner.want(200, "GET "+path, "").has(t, fmt.Sprintf(`{"last_crawl": %q, "next_run_at": %q}`, run.json["id"], made.json["next_run_at"]))
+
+	owner.want(200, "POST "+run.Header.Get("Location")+"/cancel", "")
+	localtest.Eventually(t, "the run has ended", func() bool {
+		return owner.want(200, "GET "+run.Header.Get("Location"), "").json["state"] == "cancelled"
+	})
+	owner.want(200, "PATCH "+path, `{"paused": true}`)
+	owner.want(200, "PATCH /v1/collections/news", `{"access": "public"}`)
+	curator.want(403, "POST "+path+"/run", "")
+	operator.want(201, "POST "+path+"/run", "").has(t, `{"tenant": "owner"}`)
+	owner.want(200, "GET "+path, "").has(t, `{"paused": true}`)
 }

@@ -5,6 +5,7 @@ package rules
 // sites have seen the crawl. So its id is chosen first, and it is made only once the store has that. It then comes back as the same crawl.
 
 import (
+	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -103,26 +104,55 @@ func (a *Admission) Run(due Schedule, id string, next time.Time) {
 func (a *Admission) makeRun(s Schedule, id string) (made string, err error) {
 	switch {
 	case a.schedules.stageOf(s, a.t.env.Now) == runReady:
-		return s.Runs.Name, a.submitRun(s, s.Runs.Name)
+		return s.Runs.Name, a.submitDue(s, s.Runs.Name)
 	case a.backup.Has(a.keys.revision + 1): // There is no backup to wait for.
-		return id, a.submitRun(s, id)
+		return id, a.submitDue(s, id)
 	}
-	return "", a.dryRun(func(a *Admission) error { return a.submitRun(s, id) })
+	return "", a.dryRun(func(a *Admission) error { return a.submitDue(s, id) })
+}
+
+func (a *Admission) submitDue(s Schedule, id string) error {
+	run := Submission{ID: id, CreatedBy: s.Record.CreatedBy, due: s.Runs.Due}
+	if id == s.Runs.Name && s.Runs.NamedIn != a.backup.epoch() { // It may have had holders.
+		run.token = firstToken(a.backup.epoch())
+	}
+	return a.submitRun(s, run)
 }
 
 // submitRun makes the crawl within the tenant's present bounds.
-func (a *Admission) submitRun(s Schedule, id string) error {
+func (a *Admission) submitRun(s Schedule, run Submission) error {
 	spec, err := s.Spec()
 	if err != nil {
 		return err
 	}
-	tenant := s.Record.Tenant
-	run := Submission{
-		ID: id, Tenant: tenant, CreatedBy: s.Record.CreatedBy, Spec: withinBounds(spec, a.account(tenant).limits), SeedList: s.Record.SeedList, schedule: s.ID, due: s.Runs.Due,
-	}
-	if id == s.Runs.Name && s.Runs.NamedIn != a.backup.epoch() { // It may have had holders.
-		run.token = firstToken(a.backup.epoch())
-	}
+	run.Tenant, run.SeedList, run.schedule = s.Record.Tenant, s.Record.SeedList, s.ID
+	run.Spec = withinBounds(spec, a.account(run.Tenant).limits)
 	_, err = a.Submit(run)
 	return err
+}
+
+// RunNow makes one more run of a schedule, even of a paused one, and leaves its times as they are. Of run, it takes
+// the ID, CreatedBy and Request. It returns an id as Submit does. The user waits for the store, so the run needs no name.
+func (a *Admission) RunNow(schedule string, run Submission) (string, error) {
+	if a.crawls.crawl(a.t, run.ID) != nil {
+		return run.ID, nil // an earlier try has landed
+	} else if earlier := a.requests.earlierRequest(a.t, run.Request); earlier != "" {
+		return earlier, nil
+	}
+	s := a.schedules.schedule(a.t, schedule)
+	if s.Runs == nil {
+		return "", ErrNoSchedule
+	} else if last := a.crawls.byID[s.Runs.Crawl]; last != nil && !last.state().Ended() || !a.crawls.StopIsShown(s.Runs.Crawl) {
+		return "", fmt.Errorf("%w: the schedule's last run, %s, has not ended; wait for it, or cancel it", ErrConflict, s.Runs.Crawl)
+	} else if s.Runs.Name != "" { // After a restore, users may have seen that run, so it must not be skipped.
+		return "", fmt.Errorf("%w: a run of the schedule is being made just now", ErrConflict)
+	}
+	run.due = a.t.env.Now.UnixNano()
+	if err := a.submitRun(s, run); err != nil {
+		return "", err
+	}
+	runs := proto.CloneOf(s.Runs)
+	runs.Crawl, runs.LastDue, runs.Outcome, runs.Detail = run.ID, run.due, runMade, ""
+	a.t.put(keyRuns+s.ID, runs)
+	return run.ID, nil
 }

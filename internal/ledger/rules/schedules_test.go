@@ -209,3 +209,23 @@ func TestACollectionIsNotDeletedWhileAScheduleComesToNameIt(t *testing.T) {
 		t.Error("both have succeeded")
 	}
 }
+
+func TestARunByHandIsARunLikeAnyOtherAndNeverOneOfTwo(t *testing.T) {
+	b := newBookOfTenants(t, 10, nil)
+	id := b.schedule("library")
+	byHand := func(run string) func(*rules.State, *rules.Tx) {
+		return func(s *rules.State, t *rules.Tx) {
+			s.Admit(t, func(a *rules.Admission) { _, _ = a.RunNow(id, rules.Submission{ID: run}) })
+		}
+	}
+	rival, due := b.plan(byHand("rival")), b.plan(b.dueRuns(time.Second))
+	b.do(byHand("byhand"))
+	if b.write(rival) || b.write(due) || len(b.plan(byHand("later")).Then) > 0 {
+		t.Fatal("the schedule has two runs at once")
+	}
+	b.wantRun(id, 0, "skipped", "still running")
+	b.finish("byhand", true)
+	if next := b.wantRun(id, 2*time.Hour, "made", ""); b.crawl(next).Spec.DedupAgainst != "byhand" {
+		t.Error("the next run has another base")
+	}
+}

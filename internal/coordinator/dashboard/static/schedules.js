@@ -1,6 +1,6 @@
 // Schedules: their list, and the page of one, with its seeds and its runs.
 
-import { lookups, may, mayAddTo, order, ownerOf, path, poll } from "./api.js";
+import { create, lookups, may, mayAddTo, order, ownerOf, path, poll } from "./api.js";
 import { h, render } from "./dom.js";
 import * as format from "./format.js";
 import { dialog } from "./forms.js";
@@ -63,6 +63,11 @@ export function schedulePage(main, { me, id, signal }) {
   const collectionAt = lookups({ signal, arrived: () => refresh() });
   const pause = (paused) => () => order("PATCH", url, { body: { paused } }).then(() => "", (problem) => problem.message)
     .then((text) => { alert.textContent = text; }).then(refresh);
+  let starting;
+  function runNow() {
+    starting ??= create(`${url}/run`).then((run) => { if (!signal.aborted) location.hash = path`/crawls/${run.id}`; }, (problem) => { alert.textContent = format.capital(inWords(problem.message)); })
+      .finally(() => { starting = null; });
+  }
   let opening;
   const change = (s) => { opening ??= editSchedule(s, me, !s.keep_days || may(me, "admin"), refresh).finally(() => { opening = null; }); };
   const remove = () => dialog({ title: "Stop repeating this crawl?", verb: "Delete schedule", danger: true, submit: () => order("DELETE", url).then(() => { location.hash = "/schedules"; }) },
@@ -84,7 +89,7 @@ export function schedulePage(main, { me, id, signal }) {
           h("div", { class: "actions" },
             may(me, "curator") && [
               s.paused ? mayAddTo(collection, me) && (!s.keep_days || may(me, "admin")) && button("Resume", pause(false), { class: "primary" }) : button("Pause", pause(true)),
-              mayAddTo(collection, me) && button("Change", () => change(s)),
+              mayAddTo(collection, me) && [button("Run now", runNow), button("Change", () => change(s))],
             ],
             may(me, "admin") && button("Delete", remove, { class: "danger" }))),
         missedRun(s) && h("p", { class: "notice" }, missedRun(s)),

@@ -32,6 +32,9 @@ func (s *Service) addScheduleRoutes(r *httpapi.Router) {
 		Summary: "List all the seeds of a schedule"}, s.listScheduleSeeds)
 	httpapi.Add(r, httpapi.Route{ID: "update-schedule", Method: http.MethodPatch, Path: "/v1/schedules/{id}", Access: httpapi.Curator, Key: httpapi.KeptByHandler,
 		Summary: "Change or pause a schedule. The runs that it has made carry on as they are"}, s.updateSchedule)
+	httpapi.Add(r, httpapi.Route{ID: "run-schedule", Method: http.MethodPost, Path: "/v1/schedules/{id}/run", Access: httpapi.Curator, Status: http.StatusCreated, Key: httpapi.KeptByHandler,
+		Summary: "Make a run of a schedule now. Its times stay as they are",
+		Details: "A paused schedule stays paused. The answer is 409 while the last run has not ended."}, s.runSchedule)
 	httpapi.Add(r, httpapi.Route{ID: "delete-schedule", Method: http.MethodDelete, Path: "/v1/schedules/{id}", Access: httpapi.Admin,
 		Summary: "Delete a schedule. Its crawls stay, and carry on"}, s.deleteSchedule)
 }
@@ -150,6 +153,25 @@ func (s *Service) listSchedules(ctx context.Context, caller httpapi.Caller, quer
 		page.Schedules, size = append(page.Schedules, shown), size+len(schedule.Record.Spec)
 	}
 	return httpapi.ReplyWith(page, err)
+}
+
+func (s *Service) runSchedule(ctx context.Context, caller httpapi.Caller, in *httpapi.IDPath) (*httpapi.Created[api.Crawl], error) {
+	schedule, err := s.Schedule(ctx, caller, in.ID)
+	if err == nil {
+		err = s.cfg.AdminRules.CheckScheduling(ctx, caller, in.ID)
+	}
+	if err != nil {
+		return nil, err
+	}
+	id, err := s.cfg.Ledger.RunSchedule(ctx, caller.Call, schedule.Tenant, in.ID, caller.Name, caller.Key)
+	if err != nil {
+		return nil, err
+	}
+	run, err := s.Answer(s.cfg.Catalog.At(ledger.Latest).Crawl(ctx, id))
+	if errors.Is(err, ledger.ErrNoCrawl) {
+		err = ledger.ErrKeyOfDeleted
+	}
+	return &httpapi.Created[api.Crawl]{Location: "/v1/crawls/" + id, Body: run}, err
 }
 
 func (s *Service) deleteSchedule(ctx context.Context, caller httpapi.Caller, in *httpapi.IDPath) (*struct{}, error) {
