@@ -45,5 +45,28 @@ type Hit struct {
 	Last       time.Time `json:"last" doc:"When it last was."`
 	Link       string    `json:"link" doc:"Replays its last capture within from and to. It expires unless the capture is public, and is empty if the cluster serves no public links."`
 	Collection string    `json:"collection"`
+	Tenant     string    `json:"tenant"`
 	Crawl      string    `json:"crawl,omitempty" doc:"Of the capture that the link replays. The public is not told."`
+}
+
+// A Piece is a part of a snippet.
+type Piece struct {
+	Text   string
+	Marked bool // it is a word that was searched for
+}
+
+// Pieces cuts the snippet at its marks.
+func (h Hit) Pieces() (pieces []Piece) {
+	letters, at := []rune(h.Snippet), 0
+	cut := func(end int, marked bool) {
+		if end = min(end, len(letters)); end > at {
+			pieces, at = append(pieces, Piece{string(letters[at:end]), marked}), end
+		}
+	}
+	for _, mark := range h.Marks {
+		cut(mark[0], false)
+		cut(mark[1], true)
+	}
+	cut(len(letters), false)
+	return pieces
 }

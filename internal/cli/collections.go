@@ -182,24 +182,16 @@ func pagesCommand() *cobra.Command {
 	var most int
 	cmd := &cobra.Command{Use: "pages NAME [WORD...]", Short: "Find pages by words in their titles and URLs, newest first", Args: cobra.MinimumNArgs(1)}
 	cmd.Flags().IntVarP(&most, "limit", "n", 50, "the most to list; 0 for all")
-	return withCall(cmd, func(ctx context.Context, c *client.Client, args []string) (api.PageList, error) {
-		const pageSize = 1000
-		all := api.PageList{Pages: []api.Page{}, Next: new("")}
+	return withCall(cmd, func(ctx context.Context, c *client.Client, args []string) (all api.PageList, _ error) {
 		if err := link.learn(ctx, c, args[0]); err != nil {
 			return all, err
 		}
-		for all.Next != nil && (most == 0 || len(all.Pages) != most) {
-			query := api.PageQuery{Words: strings.Join(args[1:], " "), Cursor: *all.Next, Limit: pageSize}
-			if most != 0 {
-				query.Limit = min(pageSize, most-len(all.Pages))
-			}
-			part, err := c.Pages(ctx, args[0], query)
-			if err != nil {
-				return all, err
-			}
-			all.Pages, all.Next = append(all.Pages, part.Pages...), part.Next
-		}
-		return all, nil
+		pages, err := inParts(most, 1000, func(cursor string, limit int) (_ []api.Page, _ *string, err error) {
+			all, err = c.Pages(ctx, args[0], api.PageQuery{Words: strings.Join(args[1:], " "), Cursor: cursor, Limit: limit})
+			return all.Pages, all.Next, err
+		})
+		all.Pages = pages
+		return all, err
 	}, func(w io.Writer, list api.PageList) {
 		row(w, "TIME", "TITLE", "URL")
 		for _, page := range list.Pages {

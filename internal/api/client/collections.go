@@ -58,11 +58,7 @@ func (c *Client) Pages(ctx context.Context, name string, q api.PageQuery) (api.P
 
 // Captures looks up a URL in a collection.
 func (c *Client) Captures(ctx context.Context, name string, p cdx.Params) ([]api.Capture, error) {
-	query := url.Values{"output": {"json"}, "limit": {strconv.Itoa(p.Limit)}, "filter": p.Filters}
-	for name, value := range map[string]string{"url": p.URL, "matchType": p.Match, "from": p.From, "to": p.To, "closest": p.Closest, "sort": p.Sort} {
-		if value != "" {
-			query.Set(name, value)
-		}
-	}
+	query := given(map[string]string{"output": "json", "limit": strconv.Itoa(p.Limit), "url": p.URL, "matchType": p.Match, "from": p.From, "to": p.To, "closest": p.Closest, "sort": p.Sort})
+	query["filter"] = p.Filters
 	return get[[]api.Capture](ctx, c, collectionPath(name)+"/cdx?"+query.Encode())
 }

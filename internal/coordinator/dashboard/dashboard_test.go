@@ -67,7 +67,7 @@ func browse(t *testing.T, url string) *tab {
 		addEventListener("unhandledrejection", (e) => faults.push(e.reason.stack));
 		addEventListener("securitypolicyviolation", (e) => faults.push(e.violatedDirective))`)
 	t.Cleanup(func() {
-		if faults := b.js(`faults.join("\n")`); faults != "" {
+		if faults := b.js(`window.faults?.join("\n")`); faults != "" {
 			t.Errorf("the page's scripts went wrong:\n%s", faults)
 		}
 		if t.Failed() {

@@ -17,6 +17,7 @@ const (
 	front    view = iota // P/
 	lines                // P/cdx
 	hits                 // P/search
+	hitsPage             // P/find
 	dates                // P/*/URL, or P/2027*/URL
 	timeMap              // P/timemap/link/URL
 	timeGate             // P/URL
@@ -52,6 +53,8 @@ func parseLink(text string) (l link, err error) {
 		return link{view: front}, nil
 	case "search":
 		return link{view: hits}, nil
+	case "find":
+		return link{view: hitsPage}, nil
 	case "cdx":
 		return link{view: lines}, nil
 	}

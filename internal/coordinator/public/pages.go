@@ -148,7 +148,9 @@ func (r *request) showFront(ctx context.Context) error {
 	for name := range elements {
 		metadata[name], _ = elements.Texts(name)
 	}
-	return r.showOfCollection(http.StatusOK, "front", fields{"Metadata": metadata, "Words": asked.Get("q"), "Pages": pages, "Next": next})
+	return r.showOfCollection(http.StatusOK, "front", fields{
+		"Metadata": metadata, "Words": asked.Get("q"), "Pages": pages, "Next": next, "Searchable": r.collection.Search != api.SearchOff,
+	})
 }
 
 type period struct {

@@ -186,6 +186,8 @@ func (r *request) serveView(ctx context.Context, l link) error {
 		return r.serveLines()
 	case hits:
 		return r.serveHits(ctx)
+	case hitsPage:
+		return r.showHits(ctx)
 	case dates:
 		return r.showDates(ctx, l)
 	case timeMap:

@@ -53,7 +53,7 @@ func ResultsOf(found search.Results, home func(search.Hit) string) api.SearchRes
 	}
 	for i, h := range found.Hits {
 		results.Hits[i] = api.Hit{
-			URL: h.URL, Title: h.Title, Snippet: h.Snippet, Marks: append([][2]int{}, h.Marks...), Type: h.Type, First: h.First, Last: h.Last, Collection: h.In.Name,
+			URL: h.URL, Title: h.Title, Snippet: h.Snippet, Marks: append([][2]int{}, h.Marks...), Type: h.Type, First: h.First, Last: h.Last, Collection: h.In.Name, Tenant: h.In.Tenant,
 		}
 		if start := home(h); start != "" {
 			results.Hits[i].Link = start + "/" + h.ExactTimestamp() + "/" + inLink(h.ReplayURL())
@@ -88,8 +88,8 @@ func searchOf(asked url.Values) (search.Request, error) {
 // mostParameterBytes has room for the longest that the API takes.
 const mostParameterBytes = 4000
 
-// search finds what the request's parameters ask for, among the captures that its lists would have.
-func (r *request) search(ctx context.Context) (api.SearchResults, error) {
+// search finds what the request's parameters ask for, among the captures that its lists would have. Links begin with home.
+func (r *request) search(ctx context.Context, home string) (api.SearchResults, error) {
 	request, err := searchOf(r.URL.Query())
 	if err != nil {
 		return api.SearchResults{}, err
@@ -99,11 +99,11 @@ func (r *request) search(ctx context.Context) (api.SearchResults, error) {
 	if err != nil {
 		return api.SearchResults{}, err
 	}
-	return ResultsOf(found, func(search.Hit) string { return r.home() }), nil
+	return ResultsOf(found, func(search.Hit) string { return home }), nil
 }
 
 func (r *request) serveHits(ctx context.Context) error {
-	results, err := r.search(ctx)
+	results, err := r.search(ctx, r.home())
 	if err != nil {
 		return err
 	}

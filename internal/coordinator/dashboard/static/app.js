@@ -12,6 +12,7 @@ import { listPage } from "./list.js";
 import { actFor, hostsPage, tenantsPage } from "./operator.js";
 import { reportPage } from "./outputs.js";
 import { schedulePage, schedulesPage } from "./schedules.js";
+import { searchPage } from "./search.js";
 import { session } from "./session.js";
 import { newCrawlPage } from "./submit.js";
 import { tokensPage } from "./tokens.js";
@@ -22,6 +23,7 @@ const tab = (path, page, title, role = "reader") => ({ pattern: new RegExp(`^${p
 const routes = [
   tab("/", listPage, "Crawls"),
   tab("/collections", collectionsPage, "Collections"),
+  tab("/search", searchPage, "Search"),
   tab("/schedules", schedulesPage, "Schedules"),
   tab("/blocks", blocksPage, "Blocks"),
   tab("/webhooks", webhooksPage, "Webhooks", "admin"),

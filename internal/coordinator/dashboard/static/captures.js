@@ -41,9 +41,24 @@ export const replaysCollections = ({ public_url, replay_url }) => Boolean(replay
   && /^https:\/\/(?![\d.]+(:|$)|\[)|^https?:\/\/(127\.[\d.]+|\[::1\]|([\w.-]+\.)?localhost)(:|$)/.test(URL.parse(public_url).origin);
 
 // viewCollection opens any collection as its public pages would be, but with its withheld crawls.
-export async function viewCollection(me, collection, capture) {
+export const viewCollection = (me, collection, capture) => openSignedIn(me, collection, capture ? addressOf(capture) : "");
+
+async function openSignedIn(me, collection, address) {
   const link = await call("POST", path`/v1/collections/${collection.name}/replay-link?signed_in=true`, { tenant: ownerOf(collection, me) });
-  openElsewhere(`${link.signed_in_url}/${capture ? addressOf(capture) : ""}`);
+  openElsewhere(`${link.signed_in_url}/${address}`);
+}
+
+export const showFailure = (problem) => dialog({ title: "That did not work", verb: "Close" }, h("p", {}, problem.message));
+
+// openLink returns the attributes of an anchor for a link that the API gave. A replay link is made anew
+// at the click, since that one may have expired, and shows withheld crawls only to a browser that is signed in.
+export function openLink(me, { collection, tenant }, href) {
+  const [, address] = /^[^/]*\/\/[^/]*\/\.link\/[^/]*\/(.*)/.exec(href) ?? [];
+  function renew(event) {
+    event.preventDefault();
+    openSignedIn(me, { name: collection, tenant }, address).catch(showFailure);
+  }
+  return { href, target: "_blank", rel: "noopener noreferrer", onclick: address ? renew : null };
 }
 
 const citationField = (collection, capture) => copyField("Link to cite", citation(collection, capture), "Anyone can open it, for as long as the collection is published and the page is not blocked.");
@@ -67,7 +82,7 @@ async function blockNotice({ tenant }, { url }) {
 export function captureActions(me, collection, capture) {
   const button = (label, action) => h("button", {
     type: "button", class: "quiet", "aria-label": `${label}: ${capture.url} of ${format.captured(capture.timestamp)}`,
-    onclick: () => action().catch((problem) => dialog({ title: "That did not work", verb: "Close" }, h("p", {}, problem.message))),
+    onclick: () => action().catch(showFailure),
   }, label);
   const crawl = () => call("GET", path`/v1/crawls/${capture.crawl}`).catch((problem) => (problem.status === 404 ? { deleted: true } : Promise.reject(problem)));
   async function show() {

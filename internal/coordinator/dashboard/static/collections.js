@@ -2,7 +2,7 @@
 
 import { call, create, may, mayAddTo, order, path, poll } from "./api.js";
 import { addBlock } from "./blocks.js";
-import { captureActions, findCard, replaysCollections, viewCollection } from "./captures.js";
+import { captureActions, findCard, replaysCollections, showFailure, viewCollection } from "./captures.js";
 import { h, render } from "./dom.js";
 import { nameFor } from "./fields.js";
 import * as format from "./format.js";
@@ -11,10 +11,12 @@ import { importFiles, importsOf } from "./imports.js";
 import { latestCrawls } from "./list.js";
 import { metadataFacts, metadataFields } from "./metadata.js";
 import { watchNews } from "./repeat.js";
+import { searchCard } from "./search.js";
 import { card, collectionLink, directory, empty, facts, failure, stats } from "./widgets.js";
 
 const pagesShown = 20;
 const accesses = { private: "Private: only with a token", unlisted: "Unlisted: anyone who has a link", public: "Public: anyone" };
+const indexings = { auto: "Yes, except for crawls of over ten million URLs", always: "Yes, of all crawls", off: "No" };
 const accessBadge = ({ access }) => h("span", { class: `badge ${access}` }, access);
 const period = ({ first, last }) => (first ? [...new Set([first, last].map(format.day))].join(" to ") : "–");
 
@@ -54,7 +56,7 @@ export function collectionPage(main, { me, id: name, query, signal }) {
       const before = collection;
       collection = latest;
       const own = { collection: name, tenant: latest.tenant };
-      if (!before) main.replaceChildren(head, about, h("div", { class: "columns" }, pages, captures), latestCrawls("Crawls", own, me, signal), importsOf(own, signal));
+      if (!before) main.replaceChildren(head, about, searchCard(name, tenant), h("div", { class: "columns" }, pages, captures), latestCrawls("Crawls", own, me, signal), importsOf(own, signal));
       if (!before || ["public_url", "crawls", "last"].some((key) => before[key] !== latest[key])) search();
       document.title = `${latest.title || name} · fairshare`;
       render(head, header(latest, { me, tenant }, refresh));
@@ -83,7 +85,7 @@ function header(collection, context, changed) {
         button("Import archives", () => importFiles(collection.name, tenant, changed)),
         button("Change", () => editCollection(collection, context, changed)),
       ],
-      replaysCollections(me) && button("View", () => viewCollection(me, collection).catch((problem) => dialog({ title: "That did not work", verb: "Close" }, h("p", {}, problem.message)))),
+      replaysCollections(me) && button("View", () => viewCollection(me, collection).catch(showFailure)),
       collection.public_url && button("Share", () => shareCollection(collection)),
       may(me, "admin") && button("Delete", () => deleteCollection(collection, tenant), { class: "danger" })));
 }
@@ -104,7 +106,7 @@ function pagesCard(url, tenant, actionsOf) {
       next && h("button", { type: "button", onclick: goOn }, "Older pages"));
   }
   const element = form((read) => search(read.text("q"), "", []),
-    h("div", { class: "inline" }, field("Words in a title or a URL", h("input", { type: "search", name: "q", maxlength: 256 })), h("button", {}, "Search")), results);
+    h("div", { class: "inline" }, field("Words in a title or a URL", h("input", { type: "search", name: "q", maxlength: 256 })), h("button", {}, "List")), results);
   return [card("Pages", element), () => element.requestSubmit()];
 }
 
@@ -113,7 +115,7 @@ function editCollection(collection, { me, tenant }, changed) {
   const name = h("input", { name: "name", required: true, maxlength: 100, spellcheck: "false", oninput: () => { title.oninput = null; } });
   const title = h("input", { name: "title", value: collection?.title, maxlength: 1000, oninput: () => { name.value = nameFor(title.value); } });
   async function submit(read) {
-    const body = { ...read.changes((each) => ({ title: each.text("title"), access: each.text("access") })), ...metadata.changes() };
+    const body = { ...read.changes((each) => ({ title: each.text("title"), access: each.text("access"), ...(collection && { search: each.text("search") }) })), ...metadata.changes() };
     changed(await (collection ? order("PATCH", path`/v1/collections/${collection.name}`, { body, tenant })
       : create("/v1/collections", { body: { name: read.text("name"), ...body } })));
   }
@@ -121,6 +123,7 @@ function editCollection(collection, { me, tenant }, changed) {
     row(field("Title", title), !collection && field("Name", name, "Links contain it, so it never changes.")),
     field("Who can read it", select("access", may(me, "admin") ? accesses : { private: accesses.private }, collection?.access ?? "private"),
       may(me, "admin") ? "Blocked pages stay out of sight, and so do crawls that were signed in, until you release them." : "Only an admin can publish it."),
+    collection && field("Index its text", select("search", indexings, collection.search), "Searches and the list of changes need the index. Turning it off deletes it."),
     metadata.fields);
 }
 
