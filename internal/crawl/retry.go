@@ -135,6 +135,19 @@ const (
 	UnreadRetryKeys uint64 = 1 // it has not read where they lead, since no page lay at max_depth
 )
 
+// MaxShallower bounds wire.Position.Shallower, which every commit rewrites in the ledger.
+const MaxShallower = 256
+
+// NoteShallower keeps the least depth for a key, or for OtherRetryKeys if the key has no room.
+func NoteShallower(depths map[uint64]uint32, key uint64, depth uint32) {
+	if _, known := depths[key]; !known && len(depths) >= MaxShallower {
+		key = OtherRetryKeys
+	}
+	if least, known := depths[key]; depth < least || !known {
+		depths[key] = depth
+	}
+}
+
 // IsRetry reports whether the crawl retries another.
 func (s *Spec) IsRetry() bool { return len(s.Retry.Of) > 0 }
 

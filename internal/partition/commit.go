@@ -35,6 +35,7 @@ type PendingCommit struct {
 	renders   *rendering.Commit
 	store     store.Store
 	sweep     *wire.Sweep
+	adopted   []*wire.AdoptedPart
 	frontier  *frontier.PendingCommit // nil if the position stays
 	keep      int                     // pieces of the log
 	written
@@ -226,7 +227,7 @@ func (c *PendingCommit) Write(w *pack.Writer) *wire.Commit {
 
 	entry := &wire.LogEntry{
 		Sequence: position.Sequence, Frontier: c.data, Objects: slices.Concat(c.frontier.Objects, spilled), ObjectShelves: c.frontier.Shelves,
-		Novelty: c.novelty, Held: c.held, BacklogNotes: c.notes,
+		Novelty: c.novelty, Adopted: c.adopted, Held: c.held, BacklogNotes: c.notes,
 		Spans: added, Moved: c.changes.moved, Seeds: c.changes.seeds, Robots: c.robots, Hosts: c.hosts, Cookies: c.cookies, Redirects: c.redirects, Renders: c.renders.Entry, Sweep: c.sweep,
 	}
 	if c.keep == 0 {
@@ -251,9 +252,11 @@ func (c *PendingCommit) Write(w *pack.Writer) *wire.Commit {
 		position.Log = append(position.Log, piece.ref)
 	}
 
-	c.commit.Generation = math.MaxInt64
-	for _, name := range append(fresh, position.Log[c.keep].Object) {
-		c.commit.Generation = min(c.commit.Generation, pack.Generation(name))
+	c.commit.Generation = pack.Generation(position.Log[c.keep].Object)
+	for _, name := range fresh {
+		if c.adopted == nil { // What a root adopts may be of any age, since its part holds that until the root has committed.
+			c.commit.Generation = min(c.commit.Generation, pack.Generation(name))
+		}
 	}
 	position.Added = pack.Added(fresh, position.Log)
 	c.boundGenerations(entry)
@@ -286,18 +289,7 @@ func (c *PendingCommit) boundGenerations(entry *wire.LogEntry) {
 // is sealed by now.
 func (p *Partition) Committed(now time.Time, c *PendingCommit, result *wire.CommitResult) {
 	l := p.commitLog.log
-	if c.commit.Position != nil {
-		l.position, l.pieces, l.spans, l.moved = c.commit.Position, c.pieces, c.spans, c.moved
-		l.noteGeneration(c.commit)
-		if c.shelves != nil {
-			l.shelves = c.shelves
-			l.setSpans(l.spans.all())
-		}
-		if c.keep == 0 {
-			l.checkpointed = now
-		}
-	}
-	l.dropSealed(&wire.Head{SealedBytes: result.SealedBytes, Gaps: result.Gaps})
+	l.committed(now, c, result)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if c.commit.Position != nil {

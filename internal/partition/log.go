@@ -88,6 +88,22 @@ func filedBytes(head *wire.Head) int64 {
 	return bytes
 }
 
+// committed follows a commit that the ledger has accepted.
+func (l *log) committed(now time.Time, c *PendingCommit, result *wire.CommitResult) {
+	if c.commit.Position != nil {
+		l.position, l.pieces, l.spans, l.moved = c.commit.Position, c.pieces, c.spans, c.moved
+		l.noteGeneration(c.commit)
+		if c.shelves != nil {
+			l.shelves = c.shelves
+			l.setSpans(l.spans.all())
+		}
+		if c.keep == 0 {
+			l.checkpointed = now
+		}
+	}
+	l.dropSealed(&wire.Head{SealedBytes: result.SealedBytes, Gaps: result.Gaps})
+}
+
 // dropSealed forgets the spans that lie in a head's sealed files.
 func (l *log) dropSealed(head *wire.Head) {
 	if filed := filedBytes(head); filed != l.filedBytes || head.SealedBytes > l.sealedBytes {

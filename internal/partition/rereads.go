@@ -75,9 +75,6 @@ func (r *Rereading) FetchAgain(page int, seed int64) bool {
 	return true
 }
 
-// maxShallower bounds wire.Position.Shallower, which every commit rewrites in the ledger.
-const maxShallower = 256
-
 // noteShallower keeps the depth of a better way to a URL that has gone wrong, since its record has only the first.
 func (p *intake) noteShallower(e crawl.Entry, why frontier.Reason) {
 	if !p.spec.Scope.MindsDepth() || why&(frontier.Shallower|frontier.NowASeed|frontier.NowAPage) == 0 {
@@ -86,13 +83,7 @@ func (p *intake) noteShallower(e crawl.Entry, why frontier.Reason) {
 	if p.counts.Shallower == nil {
 		p.counts.Shallower = map[uint64]uint32{}
 	}
-	key := crawl.RetryKey(e.URL)
-	if _, known := p.counts.Shallower[key]; !known && len(p.counts.Shallower) >= maxShallower {
-		key = crawl.OtherRetryKeys
-	}
-	if depth, known := p.counts.Shallower[key]; e.Depth < depth || !known {
-		p.counts.Shallower[key] = e.Depth
-	}
+	crawl.NoteShallower(p.counts.Shallower, crawl.RetryKey(e.URL), e.Depth)
 }
 
 // shallowerWays returns wire.Position.Shallower.

@@ -301,7 +301,7 @@ func (w *Worker) newCrawls(serving context.Context, s *session.Session, shipper 
 	cfg := hold.Config{
 		Session: s, Shipper: shipper, Repacker: repacker, ExtentBytes: w.cfg.ExtentBytes, AdServers: w.cfg.AdServers,
 		Resources: w.resources, Health: w.health, Network: w.network, Frontiers: w.frontiers, Copies: &w.lender.copies,
-		Grants: &w.grants, ReportNow: r.due.Raise, Started: r.noteStart,
+		Grants: &w.grants, ReportNow: r.due.Raise, Started: r.noteStart, Holder: w.coordinators.Holder,
 		Import: func(wanted context.Context, a *wire.Assignment) {
 			wanted, stop := context.WithCancel(wanted)
 			defer stop()
@@ -383,6 +383,11 @@ func (l *lender) AwaitOrders(ctx context.Context, request *rpc.AwaitOrdersReques
 func (w *Worker) Memory() *memory.Tree { return w.resources.Memory }
 
 // Adopt implements rpc.LenderServer.
-func (l *lender) Adopt(context.Context, *wire.PartReport) (*wire.PartAnswer, error) {
+func (l *lender) Adopt(_ context.Context, report *wire.PartReport) (*wire.PartAnswer, error) {
+	if crawls := l.crawls.Load(); crawls != nil {
+		if answer := crawls.Adopt(report); answer != nil {
+			return answer, nil
+		}
+	}
 	return nil, status.Error(codes.NotFound, "the root is not held here")
 }

@@ -103,3 +103,13 @@ const (
 
 // Strains reports whether a delay is a sign of load. A longer one is that of a freeze or a cut, which says nothing of the time after it.
 func Strains(delay time.Duration) bool { return delay > StrainedAfter && delay < SilentAfter }
+
+// These are for the parts of a divided crawl and its root.
+const (
+	// ReportTimeout bounds a part's call to its root. It is short, so that parts soon find the next holder of a root that has frozen.
+	ReportTimeout = 2 * SilentAfter
+	// RootUnheardFor is how long a root stays on a worker that most of its parts do not reach. Parts that have died are back by then.
+	RootUnheardFor = LeaseTTL + ReportTimeout
+	// RootUnreachedFor is how long a part stays on a worker that cannot reach its root. The root moves first, if the fault is its own.
+	RootUnreachedFor = 2 * RootUnheardFor
+)

@@ -6,6 +6,7 @@ package hold
 //
 // Nobody loads a partition under a token of an earlier epoch. So a token has one series of commits,
 // and any head that bears it is one of those. Whoever cannot go on releases the partition, and gets a new token.
+// The root and the parts of a divided crawl always do, since each relies on what the others have committed.
 
 import (
 	"bytes"
@@ -37,15 +38,12 @@ func (h *holder) hasSettingsOf(a *wire.Assignment) bool {
 	return bytes.Equal(own.Spec, a.Spec) && slices.EqualFunc(own.Lists, a.Lists, func(x, y *wire.SeedListRef) bool { return proto.Equal(x, y) })
 }
 
-// isBehindEpoch reports whether the holder has an assignment of an epoch in which it may not commit yet.
-func (h *holder) isBehindEpoch() bool {
-	a, _ := h.orders()
-	return a.Epoch != h.epoch
-}
-
 // enterEpoch returns nil once the head, as of the latest assignment, has all of the partition's commits.
 func (h *holder) enterEpoch(p *partition.Partition) error {
 	for h.isBehindEpoch() {
+		if h.root != nil { // The ledger may have lost what its root has confirmed.
+			return errReload
+		}
 		a, _ := h.orders()
 		commit, ok := p.CatchUp(a.Head)
 		if !ok {
@@ -80,10 +78,4 @@ func (h *holder) commitAgain(p *partition.Partition, commit *wire.Commit) (*wire
 	commit = proto.CloneOf(commit)
 	commit.Epoch = h.epoch
 	return h.cfg.Shipper.Commit(h.ctx, commit)
-}
-
-// restart gives up a partition that cannot go on in a new epoch, and asks to get it back under a new token.
-func (h *holder) restart() {
-	commit := &wire.Commit{Crawl: h.crawl, Token: h.token, Ending: wire.Ending_RELEASE, Successor: h.cfg.Session.Lease()}
-	_, _ = h.cfg.Shipper.Commit(h.cfg.Session.Context(), commit) // If it is rejected, the head has another token already.
 }

@@ -165,7 +165,7 @@ func (b *borrower) EndVisit(end *wire.VisitEnd) {
 // else would: the exchanges go on, so the holder would wait for that page for ever.
 func (b *borrower) Upload(ctx context.Context, records io.ReaderAt, checksums *pack.Splitter) ([]*wire.Span, error) {
 	defer b.stopIfNotStored(ship.TransferTime(checksums.Size()))()
-	return b.cfg.Shipper.StorePage(ctx, b.crawl, records, checksums)
+	return b.cfg.Shipper.StorePage(ctx, b.id().Crawl(), records, checksums)
 }
 
 // stopIfNotStored gives the loan up unless stored is called in time, for an upload that needs so long on a poor link.
@@ -229,7 +229,7 @@ func (b *borrower) store(pages []pipeline.Page) error {
 	var batch storedPages
 	var err error
 	if s := b.cfg.Shipper; b.fillsExtent(records) {
-		extent := pack.NewWriter(s.Names.Extent(b.crawl, 0))
+		extent := pack.NewWriter(s.Names.Extent(b.id().Crawl(), 0))
 		spans := extent.Extent(records)
 		_, err = s.ShipWith(b.ctx, extent, b.crawl, size-extent.Size(), func(w *pack.Writer) *wire.Commit {
 			batch.spans = w.Place(spans)

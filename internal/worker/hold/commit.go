@@ -4,7 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/partition"
 	"github.com/harborlight/fairshare/internal/partition/frontier"
 	"github.com/harborlight/fairshare/internal/share/memory"
@@ -79,6 +78,10 @@ func (h *holder) commit(p *partition.Partition, pending *partition.PendingCommit
 	if a, _ := h.orders(); pending.Ends() && (!a.Run || commit != nil && commit.Ending != wire.Ending_RELEASE) {
 		h.standby.Forget(h.cfg.Session.Context())
 	}
+	if err == nil && !result.Rejected && pending.Ends() && h.root != nil {
+		p.Committed(time.Now(), pending, result)
+		h.root.noteRelease(p)
+	}
 	if err != nil || pending.Ends() {
 		return errNotHeld
 	}
@@ -96,7 +99,9 @@ func (h *holder) commit(p *partition.Partition, pending *partition.PendingCommit
 	if h.takeover != nil {
 		h.takeover.committed.Store(true)
 	}
-	if section := pending.Section(); section != nil {
+	if h.root != nil { // The root names its spans where they lie, so they are never repacked.
+		h.root.due.Raise()
+	} else if section := pending.Section(); section != nil {
 		h.cfg.Repacker.Keep(time.Now(), p, *section, result.SealedBytes)
 	}
 	return nil
@@ -116,34 +121,11 @@ func (h *holder) ship(pending *partition.PendingCommit) (commit *wire.Commit, re
 	case pending.OnlyReleases():
 		result, err = s.Commit(h.ctx, write(nil))
 	case h.fillsExtent(pending.Records()):
-		extent := pack.NewWriter(s.Names.Extent(h.crawl, 0))
+		extent := pack.NewWriter(s.Names.Extent(h.id().Crawl(), 0))
 		pending.WriteExtent(extent)
 		result, err = s.ShipWith(h.ctx, extent, h.crawl, pending.Size(), write)
 	default:
 		result, err = s.Ship(h.ctx, h.crawl, pending.Size(), write)
 	}
 	return commit, result, err
-}
-
-// giveUp pauses a crawl whose state is broken. What it has committed stays as it is.
-// If only uncommitted work is lost, the partition is released, and the next holder does that work again.
-// So it is if the fault lies in this worker's reads.
-func (h *holder) giveUp(cause error) {
-	a, _ := h.orders()
-	commit := &wire.Commit{Crawl: h.crawl, Token: h.token, Epoch: h.epoch, Version: a.Version, Ending: wire.Ending_PAUSE, Reason: crawl.ReasonPanic}
-	if errors.Is(cause, frontier.ErrLost) || partition.Damaged(cause) && h.cfg.Health.Store.Garbles(h.cfg.Session.Context(), h.cfg.Shipper.Names.Name()) {
-		commit.Ending, commit.Reason = wire.Ending_RELEASE, ""
-	} else if errors.Is(cause, partition.ErrEncrypted) {
-		commit.Reason = crawl.ReasonSecret
-	} else if partition.Damaged(cause) {
-		commit.Reason = crawl.ReasonDamaged
-	}
-	result, err := h.cfg.Shipper.Commit(h.cfg.Session.Context(), commit)
-	if err == nil && !result.Rejected && commit.Ending == wire.Ending_PAUSE {
-		h.log.Error("pausing the crawl", "reason", commit.Reason, "error", cause)
-		return
-	}
-	// A holder that was replaced without knowing it finds its objects collected, which
-	// is no damage. If there is any, the next holder finds out for itself.
-	h.log.Warn("giving up the partition", "error", cause)
 }

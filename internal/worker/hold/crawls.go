@@ -11,6 +11,9 @@
 // when the crawl's share is more than its holder has slots for. It stores the records
 // itself, and only then reports the pages, which the holder commits.
 //
+// A divided crawl has a holder for each of its parts, and one for its root (root.go), which fetches nothing.
+// Each part's holder reports its commits to the root's (rootlink.go).
+//
 // [Crawls] starts and stops them, as the ledger assigns partitions and the leader grants slots.
 // Each has its own goroutines and locks, and survives a panic in any other. One that
 // ends is thrown away with all that it had not committed, so there is no recovery but that
@@ -42,7 +45,7 @@ import (
 	"github.com/harborlight/fairshare/internal/worker/standby"
 )
 
-// Config is what holders and borrowers work with. None of the functions may block, except Trial and Import.
+// Config is what holders and borrowers work with. None of the functions may block, except Trial, Import and Holder.
 type Config struct {
 	Session   *session.Session
 	Shipper   *ship.Shipper
@@ -73,7 +76,11 @@ type Config struct {
 	// TrialSlots, unless zero, says that this process is such a trial, and has so many slots.
 	TrialSlots int
 
+	// Holder says who holds a partition.
+	Holder func(context.Context, wire.PartitionID) (*wire.HolderReply, error)
+
 	// New makes these.
+	adopt         func(*wire.PartReport) *wire.PartAnswer
 	takeoverReads *semaphore.Weighted
 	unreached     *unreached
 	dispatcher    *dispatcher
@@ -90,6 +97,7 @@ type Crawls struct {
 	mu sync.Mutex
 	// A crawl's latest holder comes last. Earlier ones are waiting for their borrowers to stop.
 	holders   map[string][]*holder
+	roots     map[string]*rootHolder
 	borrowers map[string]*borrower          // without those that are winding down
 	deputies  map[string]context.CancelFunc // trials and imports
 	active    int                           // holders, borrowers and deputies that have not ended
@@ -102,10 +110,12 @@ func New(cfg Config) *Crawls {
 	cfg.freeCopies = rate.NewLimiter(freeCopies, freeCopies)
 	cfg.dispatcher = newDispatcher()
 	cfg.unreached = &unreached{confirmed: map[string]bool{}}
-	return &Crawls{
+	c := &Crawls{
 		cfg: &cfg, ended: wait.NewSignal(), holders: map[string][]*holder{}, borrowers: map[string]*borrower{},
-		deputies: map[string]context.CancelFunc{},
+		roots: map[string]*rootHolder{}, deputies: map[string]context.CancelFunc{},
 	}
+	cfg.adopt = c.Adopt
+	return c
 }
 
 // Wait returns when everything has stopped. The session must have ended, and Assign and Borrow must have returned.
@@ -128,6 +138,8 @@ func (c *Crawls) Assign(update session.Update) {
 	for _, a := range update.Changed {
 		if h := c.currentLocked(a.Crawl); h != nil {
 			h.update(a)
+		} else if r := c.roots[a.Crawl]; r != nil {
+			r.update(a)
 		} else if !a.Run {
 			c.dropLocked(a.Crawl)
 		}
@@ -140,6 +152,9 @@ func (c *Crawls) Assign(update session.Update) {
 func (c *Crawls) dropLocked(crawl string) {
 	for _, h := range c.holders[crawl] {
 		h.stop(errNotHeld)
+	}
+	if r := c.roots[crawl]; r != nil {
+		r.stop(errNotHeld)
 	}
 	if cancel := c.deputies[crawl]; cancel != nil {
 		cancel()
@@ -159,6 +174,9 @@ func (c *Crawls) holdLocked(a *wire.Assignment) {
 		ctx, cancel := context.WithCancel(c.cfg.Session.Context())
 		c.deputies[a.Crawl] = cancel
 		c.startLocked(func() { deputy(ctx, a) }, func() {})
+		return
+	} else if a.Head.Divided {
+		c.holdRootLocked(a)
 		return
 	}
 	h := newHolder(c.cfg, a)
@@ -265,6 +283,8 @@ func (c *Crawls) Move(moves []*wire.Move) {
 	for _, move := range moves {
 		if h := c.currentLocked(move.Crawl); h != nil {
 			h.handOver(move.Successor)
+		} else if r := c.roots[move.Crawl]; r != nil {
+			r.handOver(move.Successor)
 		}
 	}
 }
@@ -315,6 +335,9 @@ func (c *Crawls) windDownLocked(crawl string) {
 func (c *Crawls) Drain(ctx context.Context) bool {
 	c.mu.Lock()
 	c.draining = true
+	for _, r := range c.roots {
+		r.handOver("")
+	}
 	c.mu.Unlock()
 	c.Borrow(nil)
 	for _, h := range c.allHolders() {

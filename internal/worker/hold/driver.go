@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/worker/crash"
 	"github.com/harborlight/fairshare/internal/worker/pipeline"
 )
@@ -17,7 +18,7 @@ import (
 // one that supplies the pipeline with visits, and one that stores the pages.
 type driver struct {
 	cfg      *Config
-	crawl    string
+	crawl    string // a wire.PartitionID
 	log      *slog.Logger
 	ctx      context.Context // also names the crawl in profiles and in the evidence of a crash
 	stop     context.CancelCauseFunc
@@ -37,9 +38,11 @@ func newDriver(cfg *Config, crawl string) driver {
 	return d
 }
 
+func (d *driver) id() wire.PartitionID { return wire.PartitionID(d.crawl) }
+
 // openPipeline completes the options, and opens the driver's pipeline with them.
 func (d *driver) openPipeline(opts pipeline.Options) {
-	opts.Crawl, opts.Log, opts.Wake = d.crawl, d.log, d.wake.Raise
+	opts.Crawl, opts.Part, opts.Log, opts.Wake = d.id().Crawl(), d.id().Number(), d.log, d.wake.Raise
 	d.pipeline = pipeline.New(d.ctx, d.cfg.Resources, opts)
 }
 

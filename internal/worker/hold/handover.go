@@ -35,13 +35,6 @@ var errStuck = fmt.Errorf("a hand-over cannot wait for the store any longer: %w"
 // errUnconnected does the same for a new crawl, which has none.
 var errUnconnected = fmt.Errorf("its first connection gets no reply, so it tries another worker: %w", frontier.ErrLost)
 
-func (h *holder) handOver(successor string) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.successor = &successor
-	h.wake.Raise()
-}
-
 // askForStandby has a commit ask for one, if the crawl is long or is to be handed over.
 func (h *holder) askForStandby(commit *wire.Commit) {
 	commit.WantsStandby = commit.Position.GetRanMs() >= standbyAfter.Milliseconds()

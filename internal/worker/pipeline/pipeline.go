@@ -75,6 +75,7 @@ func (p Page) LinkBytes() (bytes int64) {
 // Options describe the crawl of one pipeline. None of the functions may block, except FailureCounts.
 type Options struct {
 	Crawl    string
+	Part     int    // its number, if the crawl is divided
 	Tenant   string // empty for the operator
 	Weight   int
 	Borrowed bool // another worker holds the crawl
@@ -92,6 +93,13 @@ type Options struct {
 	// FailureCounts, unless nil, is asked after a request has failed. If it says that the fault
 	// is this worker's, the visit ends as if that request had never been made.
 	FailureCounts func(context.Context) bool
+}
+
+func (o *Options) partition() wire.PartitionID {
+	if o.Part > 0 {
+		return wire.PartID(o.Crawl, o.Part)
+	}
+	return wire.FirstPartition(o.Crawl)
 }
 
 // A Pipeline runs one crawl's visits on this worker. It is safe for concurrent use.

@@ -111,7 +111,7 @@ func (s *Slots) overfull() (overfull bool) {
 }
 
 func (p *Pipeline) openFlow() {
-	s, options := p.shared.Slots, share.FlowOptions{Crawl: p.opts.Crawl, Tenant: p.opts.Tenant, Weight: p.opts.Weight, Borrowed: p.opts.Borrowed, CPUTime: p.CPUTime, Owner: p}
+	s, options := p.shared.Slots, share.FlowOptions{Crawl: string(p.opts.partition()), Tenant: p.opts.Tenant, Weight: p.opts.Weight, Borrowed: p.opts.Borrowed, CPUTime: p.CPUTime, Owner: p}
 	s.change(func(now time.Time) { p.flow = s.slicer.Open(now, options) })
 }
 

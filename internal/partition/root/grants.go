@@ -1,0 +1,53 @@
+package root
+
+// A part saves no page under max_pages that the root has not granted. What it has been granted and what it has returned
+// only grow, so a repeated message changes nothing. When a user lowers the limit, the ledger voids all grants by a new
+// version of the limit, and each part says anew how many pages it had saved by then.
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// freePages returns how many pages no part may have saved. That is known once all parts are under the limit's version.
+func (r *Root) freePages() (free int64, known bool) {
+	if r.settings.MaxPages == nil || !r.covers(adopted) {
+		return 0, false
+	}
+	free = *r.settings.MaxPages
+	for _, p := range r.parts {
+		state := p.adopted.State
+		if state.GetLimitVersion() != r.settings.LimitVersion {
+			return 0, false
+		}
+		free -= state.GetSavedBefore() + p.adopted.Granted - state.GetReturned()
+	}
+	return free, true
+}
+
+// wantsPages is false while the part has yet to hear of its last grant.
+func wantsPages(p *part) bool {
+	return p.status.GetWanted() > 0 && p.status.Granted == p.adopted.Granted
+}
+
+// grant leaves an equal part of the free pages for each part that has work.
+func (r *Root) grant(p *part) {
+	free, _ := r.freePages()
+	if free <= 0 || !wantsPages(p) {
+		return
+	}
+	working := int64(1)
+	for _, other := range r.parts {
+		if other != p && other.status.GetFetching() {
+			working++
+		}
+	}
+	p.adopted = proto.CloneOf(p.adopted)
+	p.adopted.Granted += min(p.status.Wanted, max(free/working, 1))
+}
+
+func (r *Root) isShort() bool {
+	free, known := r.freePages()
+	return known && free <= 0 && slices.ContainsFunc(r.parts, wantsPages)
+}

@@ -1,0 +1,129 @@
+package root
+
+// Mail passes through the root's memory, and is stored only by its sender and its receivers. A batch is *taken* once
+// each part for which it has a parcel has committed a cursor at or beyond it.
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// maxAnswerBytes bounds the mail in one answer, apart from its last batch.
+const maxAnswerBytes = 4 << 20
+
+// An outbox has one sender's batches that the root has not confirmed. The sender bounds those, and is throttled.
+type outbox struct {
+	batches []*batch
+	held    int64 // it has all of them up to this one
+}
+
+type batch struct {
+	sequence int64
+	parcels  []*wire.Parcel // by bucket, so those for every part come first
+	embeds   int64
+}
+
+func (o *outbox) add(report *wire.PartReport) {
+	if report.OutboxAfter > o.held {
+		return // An earlier root had those in between. The answer asks for them.
+	}
+	for _, b := range report.Outbox {
+		if b.Sequence <= o.held {
+			continue
+		}
+		sorted := &batch{sequence: b.Sequence, parcels: slices.Clone(b.Parcels)}
+		slices.SortStableFunc(sorted.parcels, func(a, b *wire.Parcel) int { return cmp.Compare(a.Bucket, b.Bucket) })
+		for _, parcel := range b.Parcels {
+			sorted.embeds += parcel.Embeds
+		}
+		o.batches, o.held = append(o.batches, sorted), b.Sequence
+	}
+	o.held = max(o.held, report.OutboxThrough)
+}
+
+func (o *outbox) confirmed() int64 {
+	if len(o.batches) > 0 {
+		return o.batches[0].sequence - 1
+	}
+	return o.held
+}
+
+// parcelsFor returns those for every part, and those for one part's buckets.
+func (b *batch) parcelsFor(to *wire.AdoptedPart) (common, own []*wire.Parcel) {
+	at := func(bucket int32) int {
+		return sort.Search(len(b.parcels), func(i int) bool { return b.parcels[i].Bucket >= bucket })
+	}
+	return b.parcels[:at(0)], b.parcels[at(to.FirstBucket):at(to.EndBucket)]
+}
+
+// isTaken needs a view that covers the buckets.
+func (r *Root) isTaken(of view, from *part, b *batch) bool {
+	return !slices.ContainsFunc(r.parts, func(to *part) bool {
+		if to == from || of(to).State.GetCursors()[from.adopted.Number] >= b.sequence {
+			return false
+		}
+		common, own := b.parcelsFor(of(to))
+		return len(common)+len(own) > 0
+	})
+}
+
+// forgetDelivered drops a sender's first batches for as long as the root has committed that they are taken. The next root
+// must know that too: it would otherwise find a receiver idle at an older commit, and the sender's outbox empty.
+func (r *Root) forgetDelivered(from *part) {
+	if !r.covers(committed) {
+		return
+	}
+	n := 0
+	for n < len(from.batches) && r.isTaken(committed, from, from.batches[n]) {
+		n++
+	}
+	from.batches = slices.Delete(from.batches, 0, n)
+}
+
+// mailUnderWay reports whether any adopted commit may have mail that is not taken, and how many embeds such batches have.
+func (r *Root) mailUnderWay() (embeds int64, underWay bool) {
+	covered := r.covers(adopted)
+	for _, from := range r.parts {
+		underWay = underWay || from.held < from.adopted.State.GetLastBatch()
+		for _, b := range from.batches {
+			if !covered || !r.isTaken(adopted, from, b) {
+				embeds, underWay = embeds+b.embeds, true
+			}
+		}
+	}
+	return embeds, underWay
+}
+
+// mailFor returns the batches after a receiver's cursors. It takes the senders in turn, so that none waits for another.
+func (r *Root) mailFor(to *part, cursors map[int32]int64) (all []*wire.Mail) {
+	type queue struct {
+		mail *wire.Mail
+		left []*batch
+	}
+	var queues []queue
+	for _, from := range r.parts {
+		cursor := cursors[from.adopted.Number]
+		next := sort.Search(len(from.batches), func(i int) bool { return from.batches[i].sequence > cursor })
+		if from != to && next < len(from.batches) {
+			queues = append(queues, queue{&wire.Mail{From: from.adopted.Number}, from.batches[next:]})
+		}
+	}
+	for bytes := 0; len(queues) > 0 && bytes < maxAnswerBytes; queues = queues[1:] {
+		q := queues[0]
+		if parcels := slices.Concat(q.left[0].parcelsFor(to.adopted)); len(parcels) > 0 {
+			if q.mail.Batches = append(q.mail.Batches, &wire.Batch{Sequence: q.left[0].sequence, Parcels: parcels}); len(q.mail.Batches) == 1 {
+				all = append(all, q.mail)
+			}
+			for _, parcel := range parcels {
+				bytes += len(parcel.Data)
+			}
+		}
+		if len(q.left) > 1 {
+			queues = append(queues, queue{q.mail, q.left[1:]})
+		}
+	}
+	return all
+}

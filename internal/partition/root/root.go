@@ -1,0 +1,226 @@
+// Package root makes the decisions of a divided crawl's root. It does no I/O, and takes the time as an argument.
+//
+// A divided crawl has parts, each of which fetches the domains in a range of buckets and commits to a head of its own.
+// Users see only the root's head. After each commit a part reports to the root, which *adopts* the commit:
+// it appends the commit's spans to the crawl's archive, and sums the parts' counts (sums.go).
+// The answer brings the part its mail (mail.go) and its pages under max_pages (grants.go).
+//
+// Any report or answer may be lost, repeated or late, and any holder may die. Three rules make that harmless:
+//
+//   - A part reports only what it has committed, and keeps that until the root has confirmed it.
+//   - The root confirms and grants only what it has committed itself. So a new root learns all the rest from the next reports.
+//   - All of this happens within one epoch of the ledger. A restored ledger has a prefix of everybody's commits, and all begin again from that.
+//
+// The root's work grows with the parts and their commits, and not with their pages.
+package root
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// ErrReport means that a report contradicts itself or those before it. Only a defect can cause that.
+var ErrReport = errors.New("the root cannot adopt the report")
+
+// Settings are what the root needs of its assignment.
+type Settings struct {
+	Version      int64
+	LimitVersion int64
+	Run          bool
+	MaxPages     *int64
+	MaxFrontier  *int64
+	Parts        int
+	Lists        []*wire.SeedListRef
+}
+
+// A Root is not safe for concurrent use. It never changes a message that it was given, or has returned.
+type Root struct {
+	settings Settings
+	opened   time.Time
+	stopping time.Time // since when the crawl is not to run, or zero
+
+	parts    []*part        // by their first buckets
+	spans    []*wire.Span   // adopted, and not yet in a commit
+	position *wire.Position // as committed
+}
+
+// A part is what the root knows of one. Only adopted and committed outlive the root's holder.
+type part struct {
+	adopted   *wire.AdoptedPart
+	taken     *wire.AdoptedPart // into the root's latest commit, which may be on its way
+	committed *wire.AdoptedPart
+
+	status        *wire.PartStatus // at the adopted commit, or nil
+	token, number int64            // of the report that had it
+	heard         time.Time
+	outbox
+}
+
+// Open returns a root as its log has left it.
+func Open(now time.Time, s Settings, position *wire.Position, log []*wire.LogEntry) *Root {
+	r := &Root{opened: now, position: position}
+	latest := map[int32]*wire.AdoptedPart{}
+	for _, entry := range log {
+		for _, a := range entry.Adopted {
+			latest[a.Number] = a
+		}
+	}
+	for a := range maps.Values(latest) {
+		r.parts = append(r.parts, &part{adopted: a, taken: a, committed: a})
+	}
+	r.sortParts()
+	r.Update(now, s)
+	return r
+}
+
+func (r *Root) sortParts() {
+	slices.SortFunc(r.parts, func(a, b *part) int {
+		return cmp.Or(cmp.Compare(a.adopted.FirstBucket, b.adopted.FirstBucket), cmp.Compare(a.adopted.Number, b.adopted.Number))
+	})
+}
+
+// Update applies a later version of the assignment.
+func (r *Root) Update(now time.Time, s Settings) {
+	if r.settings = s; s.Run {
+		r.stopping = time.Time{}
+	} else if r.stopping.IsZero() {
+		r.stopping = now
+	}
+}
+
+func (r *Root) find(number int32) *part {
+	if i := slices.IndexFunc(r.parts, func(p *part) bool { return p.adopted.Number == number }); i >= 0 {
+		return r.parts[i]
+	}
+	return nil
+}
+
+func numberOf(report *wire.PartReport) int32 { return int32(wire.PartitionID(report.Part).Number()) }
+
+// Adopt takes a report of the root's epoch, unless the root has had a later one.
+func (r *Root) Adopt(now time.Time, report *wire.PartReport) error {
+	p := r.find(numberOf(report))
+	var before *wire.AdoptedPart
+	if p != nil {
+		before = p.adopted
+	}
+	ahead := cmp.Compare(report.Position.GetSequence(), before.GetPosition().GetSequence())
+	if report.Position == nil || ahead < 0 || p != nil && cmp.Or(ahead, cmp.Compare(report.Token, p.token), cmp.Compare(report.Number, p.number)) <= 0 {
+		return nil
+	}
+	if ahead > 0 {
+		spans, err := spansBetween(report.Spans, before.GetPosition().GetArchiveBytes(), report.Position.ArchiveBytes)
+		if err != nil {
+			return fmt.Errorf("%w of %s: %w", ErrReport, report.Part, err)
+		}
+		if r.spans = append(r.spans, spans...); p == nil {
+			p = &part{}
+			r.parts = append(r.parts, p)
+		}
+		p.adopted = adoptedAt(report, before)
+		r.sortParts()
+	} else if p == nil {
+		return nil
+	}
+	p.status, p.token, p.number, p.heard = report.Status, report.Token, report.Number, now
+	p.outbox.add(report)
+	r.grant(p)
+	return nil
+}
+
+// spansBetween returns exactly the spans from one offset of a part's archive to another.
+func spansBetween(spans []*wire.Span, from, to int64) (between []*wire.Span, _ error) {
+	for _, span := range spans {
+		if span.Start == from && span.Ref.GetLength() > 0 {
+			between, from = append(between, span), from+span.Ref.Length
+		}
+	}
+	if from != to {
+		return nil, fmt.Errorf("its spans lead to %d, and its archive ends at %d", from, to)
+	}
+	return between, nil
+}
+
+func adoptedAt(report *wire.PartReport, before *wire.AdoptedPart) *wire.AdoptedPart {
+	a := &wire.AdoptedPart{
+		Number: numberOf(report), FirstBucket: report.FirstBucket, EndBucket: report.EndBucket,
+		Position: withoutLog(report.Position), State: report.State,
+	}
+	if a.State.GetLimitVersion() == before.GetState().GetLimitVersion() {
+		a.Granted = before.GetGranted()
+	}
+	return a
+}
+
+// A view is the parts as they are adopted, or as they are committed.
+type view func(*part) *wire.AdoptedPart
+
+func adopted(p *part) *wire.AdoptedPart   { return p.adopted }
+func committed(p *part) *wire.AdoptedPart { return p.committed }
+
+// covers reports whether each bucket has exactly one part. Until then some part may exist of which the root knows nothing.
+func (r *Root) covers(of view) bool {
+	var next int32
+	for _, p := range r.parts {
+		if a := of(p); a == nil || a.FirstBucket != next {
+			return false
+		}
+		next = of(p).EndBucket
+	}
+	return next == wire.AllBuckets
+}
+
+// Answer returns the answer to a report, whether or not that was adopted.
+func (r *Root) Answer(report *wire.PartReport) *wire.PartAnswer {
+	answer := &wire.PartAnswer{Epoch: report.Epoch, ArchiveBytes: r.position.GetArchiveBytes(), Saved: r.position.GetSaved(), RanMs: r.position.GetRanMs()}
+	p := r.find(numberOf(report))
+	if answer.Others = r.totalsBeside(p); p == nil {
+		return answer
+	}
+	at := p.committed.GetPosition()
+	answer.AdoptedSequence, answer.AdoptedBytes, answer.AdoptedSettled = at.GetSequence(), at.GetArchiveBytes(), at.GetSaved()+at.GetFailed()
+	answer.Granted, answer.LimitVersion, answer.Short = p.committed.GetGranted(), p.committed.GetState().GetLimitVersion(), r.isShort()
+	r.forgetDelivered(p)
+	answer.ConfirmedBatch, answer.MailHeld, answer.Mail = p.outbox.confirmed(), p.outbox.held, r.mailFor(p, report.Taken)
+	return answer
+}
+
+func (r *Root) totalsBeside(asker *part) *wire.Totals {
+	embeds, underWay := r.mailUnderWay()
+	unsure := underWay || !r.covers(adopted)
+	t := &wire.Totals{Parts: int32(max(r.settings.Parts, len(r.parts)) - 1), Embeds: embeds, Fetching: unsure, Working: unsure, Own: unsure}
+	for _, p := range r.parts {
+		if p == asker {
+			continue
+		}
+		at, s := p.adopted.Position, p.status
+		t.Saved, t.Failed, t.ArchiveBytes = t.Saved+at.Saved, t.Failed+at.Failed, t.ArchiveBytes+at.ArchiveBytes
+		t.LinkedFiles, t.Tiles = t.LinkedFiles+at.LinkedFiles, t.Tiles+at.Tiles
+		if s == nil {
+			s = &wire.PartStatus{Fetching: true, Working: true, Own: true, Pending: pending(at)}
+		}
+		t.Pending, t.Embeds = t.Pending+s.Pending, t.Embeds+s.Embeds
+		t.Fetching, t.Working, t.Own = t.Fetching || s.Fetching, t.Working || s.Working, t.Own || s.Own
+	}
+	return t
+}
+
+// Heard returns how many parts have reported since a time, and how many the crawl has. A root that is younger has heard of all.
+func (r *Root) Heard(since time.Time) (heard, parts int) {
+	parts = max(r.settings.Parts, len(r.parts))
+	if r.opened.After(since) {
+		return parts, parts
+	}
+	for _, p := range r.parts {
+		if p.heard.After(since) {
+			heard++
+		}
+	}
+	return heard, parts
+}
