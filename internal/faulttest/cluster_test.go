@@ -59,6 +59,7 @@ type cluster struct {
 	coordinators, workers []string
 	renderers             []string
 	slots                 int
+	parts                 int // into which every crawl is divided, or zero
 	memoryBytes           int64
 	extentBytes           int64      // zero: as in production
 	nap                   worker.Nap // nil unless a scenario runs short of CPU
@@ -103,9 +104,9 @@ func nodeOf(name string) string { return name[:strings.IndexAny(name, "#:")] }
 
 // newCluster draws a cluster's shape and starts it. Slots are scarce, so that
 // crawls borrow all the time, and so may memory be, so that frontiers spill.
-func newCluster(ctx context.Context, t *testing.T, d *dice) *cluster {
+func newCluster(ctx context.Context, t *testing.T, d *dice, parts int) *cluster {
 	c := &cluster{
-		t: t, ctx: ctx, began: time.Now(), dice: d.split(), dir: t.TempDir(),
+		parts: parts, t: t, ctx: ctx, began: time.Now(), dice: d.split(), dir: t.TempDir(),
 		net: rpctest.New(), kv: ledgertest.NewCluster(), history: newHistory(),
 		objects:      &objects{Store: storetest.New(), acknowledged: map[string]bool{}},
 		coordinators: []string{"c0", "c1", "c2"}, leaders: []string{"c0"},
@@ -205,7 +206,7 @@ func (c *cluster) newCoordinator(p *process, server *rpctest.Server) (run func()
 	}
 	node := coordinator.New(coordinator.Parts{
 		Address: p.node + nodePort, Names: names, Store: c.openStore(p), Network: c.net.From(p.id), Dialer: c.dialerOf(p),
-		Identity: c.identity(), MaxRunning: 5, Upkeep: c.upkeep, OperatorToken: "operator", Log: c.log.With("node", p.id),
+		Identity: c.identity(), MaxRunning: 5, DivideInto: c.parts, Upkeep: c.upkeep, OperatorToken: "operator", Log: c.log.With("node", p.id),
 	})
 	node.Register(server)
 	p.api, p.kv = node.Server(), c.kv.Client(uint64(c.started))

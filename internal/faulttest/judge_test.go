@@ -20,6 +20,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // A record is one record of a download, read without the system's own code.
@@ -161,7 +162,7 @@ func count[T any](all []T, matches func(T) bool) (n int) {
 // that the site gave to this crawl, and that no holder wrote after its successor.
 func (u *user) judgeRecords(records []record, log []request) (saved, failed map[string]bool) {
 	saved, failed = map[string]bool{}, map[string]bool{}
-	latest := 0
+	latest := map[string]int{} // by partition
 	for _, r := range records {
 		isFailure := r.header.Get("Fairshare-Failure") != ""
 		if !isFailure && !r.isPage() {
@@ -170,12 +171,12 @@ func (u *user) judgeRecords(records []record, log []request) (saved, failed map[
 		if saved[r.url()] || failed[r.url()] {
 			u.c.breach("%s is in the archive of %s twice", r.url(), u.id)
 		}
-		_, number, _ := strings.Cut(r.header.Get("Fairshare-Lease"), "/")
+		partition, number, _ := strings.Cut(r.header.Get("Fairshare-Lease"), "/")
 		token, _ := strconv.Atoi(number)
-		if token < max(latest, 1) {
-			u.c.breach("the archive of %s has a record of token %d after one of token %d", u.id, token, latest)
+		if token < max(latest[partition], 1) || wire.PartitionID(partition).Crawl() != u.id {
+			u.c.breach("the archive of %s has a record of token %d after one of token %d", u.id, token, latest[partition])
 		}
-		if latest = token; isFailure {
+		if latest[partition] = token; isFailure {
 			failed[r.url()] = true
 			continue
 		}

@@ -31,15 +31,17 @@ const (
 
 func TestPromisesHoldThroughAStormOfFaults(t *testing.T) {
 	t.Parallel()
-	forSeeds(t, seeds(t), nil, func(r *run, d *dice) {
-		// Storms that leave most kinds of fault out reach states that a mix of all never would.
-		faults := stormFaults()
-		menu := []fault{faults[0]}
-		for range pick(d, 3, 8, 40) {
-			menu = append(menu, pick(d, faults...))
-		}
-		r.storm(d, menu)
-	})
+	forSeeds(t, seeds(t), nil, (*run).anyStorm)
+}
+
+// Storms that leave most kinds of fault out reach states that a mix of all never would.
+func (r *run) anyStorm(d *dice) {
+	faults := stormFaults()
+	menu := []fault{faults[0]}
+	for range pick(d, 3, 8, 40) {
+		menu = append(menu, pick(d, faults...))
+	}
+	r.storm(d, menu)
 }
 
 // On a real clock a busy machine may cause a 503, so the waits of lab/e2e ask again. Here nothing excuses one.
@@ -284,11 +286,17 @@ func forTroubles(t *testing.T, troubles []trouble, test func(*run, *dice, troubl
 // forSeeds runs a scenario. Before any crawl is submitted, adjust may change the
 // sites and the users, unless it is nil.
 func forSeeds(t *testing.T, n int, adjust func(*run), scenario func(*run, *dice)) {
+	parts, _ := strconv.Atoi(os.Getenv("FAIRSHARE_PARTS")) // zero, unless all crawls are to be divided
+	forSeedsInParts(t, n, []int{parts}, adjust, scenario)
+}
+
+// forSeedsInParts divides the crawls of each seed into the next of these numbers of parts.
+func forSeedsInParts(t *testing.T, n int, parts []int, adjust func(*run), scenario func(*run, *dice)) {
 	first, _ := strconv.Atoi(os.Getenv("FAIRSHARE_FIRST")) // zero, unless new seeds are wanted
 	for seed := first; seed < first+n; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			r := &run{seed: seed}
+			r := &run{seed: seed, divide: parts[seed%len(parts)]}
 			defer r.report(t)
 			synctest.Test(t, func(t *testing.T) { r.play(t, adjust, scenario) })
 			r.judgeHistory()
@@ -301,6 +309,7 @@ func forSeeds(t *testing.T, n int, adjust func(*run), scenario func(*run, *dice)
 type run struct {
 	*cluster
 	seed     int
+	divide   int // see cluster.parts
 	users    []*user
 	finished chan struct{} // closed when every user is done
 
@@ -311,7 +320,7 @@ type run struct {
 func (r *run) play(t *testing.T, adjust func(*run), scenario func(*run, *dice)) {
 	d := newDice(uint64(r.seed))
 	ctx, stop := context.WithCancel(context.Background())
-	r.cluster, r.finished = newCluster(ctx, t, d), make(chan struct{})
+	r.cluster, r.finished = newCluster(ctx, t, d, r.divide), make(chan struct{})
 	defer func() {
 		stop()
 		r.net.Close()

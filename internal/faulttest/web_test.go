@@ -34,6 +34,7 @@ type site struct {
 	atLastPage          *siteOutage // it begins when that page is first asked for
 	embeds              bool        // its leaves are embeds, and few of them are busy
 	scripted            bool        // its pages name their URLs only in scripts: see renders_test.go
+	domains             bool        // each host has a registered domain of its own, so a divided crawl has them in different parts
 }
 
 // What a page is. Those that cannot be fetched are leaves.
@@ -81,6 +82,9 @@ func (s *site) url(n int) string {
 		host = "dead"
 	}
 	folder := map[kind]string{forbidden: "private", optional: "optional"}[s.kind(n)]
+	if s.domains {
+		return fmt.Sprintf("http://%s.s%d-%[1]s.test/%[3]s-%d", host, s.index, folder, n)
+	}
 	return fmt.Sprintf("http://%s.s%d.test/%s-%d", host, s.index, folder, n)
 }
 
@@ -169,7 +173,7 @@ type web struct {
 func newWeb(c *cluster, d *dice) *web {
 	w := &web{c: c, refused: map[string]bool{}, lost: map[string]int{}}
 	for i := range 4 {
-		s := &site{index: i, pages: 20 + d.below(60), hosts: pick(d, 1, 2, 5), latency: pick(d, 20*ms, 150*ms, 600*ms), retryAfter: 3 * second, large: -1}
+		s := &site{index: i, pages: 20 + d.below(60), hosts: pick(d, 1, 2, 5), latency: pick(d, 20*ms, 150*ms, 600*ms), retryAfter: 3 * second, large: -1, domains: c.parts > 1}
 		switch i {
 		case 0: // a giant, which can use every slot
 			s.pages, s.hosts, s.latency = 400+d.below(400), pick(d, 6, 24), pick(d, 200*ms, 500*ms)
@@ -254,7 +258,7 @@ func (w *web) begin(from *process, asked *http.Request) *request {
 	r := &request{host: asked.Host, url: "http://" + asked.Host + asked.URL.Path, page: -1, end: never, head: asked.Method == http.MethodHead}
 	r.crawl, r.from = crawlOf(asked), from.id
 	var host, index int
-	_, _ = fmt.Sscanf(r.host, "h%d.s%d.test", &host, &index) // the judge finds any URL that is wrong
+	_, _ = fmt.Sscanf(r.host, "h%d.s%d", &host, &index) // the judge finds any URL that is wrong
 	if _, number, ok := strings.Cut(asked.URL.Path, "-"); ok {
 		_, _ = fmt.Sscan(number, &r.page)
 	}
