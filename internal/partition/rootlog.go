@@ -52,12 +52,7 @@ func rootSettings(a *wire.Assignment) (root.Settings, error) {
 	if err := json.Unmarshal(a.Spec, &spec); err != nil {
 		return root.Settings{}, fmt.Errorf("spec: %w: %w", pack.ErrDamaged, err)
 	}
-	allowance := allowanceOf(&spec)
-	s := root.Settings{Version: a.Version, LimitVersion: a.LimitVersion, Run: a.Run, MaxFrontier: allowance.MaxFrontier, Parts: len(a.Parts), Lists: a.Lists}
-	if pages, limited := allowance.pagesLeft(0); limited {
-		s.MaxPages = &pages
-	}
-	return s, nil
+	return root.Settings{Limits: allowanceOf(&spec).Limits, Version: a.Version, LimitVersion: a.LimitVersion, Run: a.Run, Parts: len(a.Parts), Lists: a.Lists}, nil
 }
 
 // Update applies a later version of the assignment.

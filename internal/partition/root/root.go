@@ -22,6 +22,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -30,11 +31,10 @@ var ErrReport = errors.New("the root cannot adopt the report")
 
 // Settings are what the root needs of its assignment.
 type Settings struct {
+	crawl.Limits
 	Version      int64
 	LimitVersion int64
 	Run          bool
-	MaxPages     *int64
-	MaxFrontier  *int64
 	Parts        int
 	Lists        []*wire.SeedListRef
 }
