@@ -24,7 +24,7 @@ func effects() map[string]string {
 		"cancel-crawl": `"cancelled"`, "delete-crawl": `"crawls":[]`, "verify-crawl": `"verifying":true|"verified"`, "add-seeds": `"seed_count":2`,
 		"release-crawl": "!withheld", "withhold-crawl": `"withheld":true`,
 		"create-collection": `"name":"c"`, "update-collection": `"access":"public"`, "delete-collection": `"collections":[]`,
-		"create-schedule": "@yearly", "update-schedule": `!"paused":true`, "delete-schedule": `"schedules":[]`,
+		"create-schedule": "@yearly", "update-schedule": `!"paused":true`, "run-schedule": "NAME.test", "delete-schedule": `"schedules":[]`,
 		"create-block": "order", "delete-block": "!order", "create-webhook": "hooks.test", "delete-webhook": "!hooks.test",
 		"create-token": "Ada", "delete-token": "!Ada", "create-seed-list": `"seeds":1`, "delete-seed-list": `!"seeds":1`,
 		"create-import": `!"imports":[]`, "delete-import": `"imports":[]`,
