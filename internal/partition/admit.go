@@ -3,7 +3,8 @@ package partition
 import "github.com/harborlight/fairshare/internal/crawl"
 
 // This file is the only way by which a new URL enters the frontier. A URL that has left the frontier and returns
-// to it, as a postponed one does, is not new. If a crawl is ever divided, what belongs to another partition turns off here.
+// to it, as a postponed one does, is not new. In a divided crawl the frontier sends on what belongs to another
+// partition, and mail.go takes in what the others have vetted and sent.
 
 // Admit gives the frontier links of a page. It returns how many of them are new, or may be.
 func (p *intake) Admit(from crawl.Entry, links crawl.Links) int64 { return p.frontier.Add(from, links) }

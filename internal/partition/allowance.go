@@ -1,26 +1,54 @@
 package partition
 
-import "github.com/harborlight/fairshare/internal/crawl"
+import (
+	"math"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/wire"
+)
 
 // An Allowance is what a partition may spend: pages, bytes, time and slots. A partition that is its
-// whole crawl is allowed all of the crawl's limits.
+// whole crawl is allowed all of the crawl's limits. Any other has what the rest leave, and only the pages that its root has granted.
 // Invariant: no part reads a limit from the spec, and only this file reads max_pages.
 type Allowance struct {
 	crawl.Limits
+
+	ceiling        int64 // the partition may have saved so many pages: see grant.go
+	savedElsewhere int64 // by other partitions
+	filesElsewhere int64 // that count against max_linked_files
+	archived       int64 // pages that the root has committed
 }
 
-func allowanceOf(spec *crawl.Spec) Allowance { return Allowance{spec.Limits} }
+func newAllowance() Allowance { return Allowance{ceiling: math.MaxInt64} }
+
+func limitsOf(spec *crawl.Spec) crawl.Limits { return spec.Limits }
+
+// hear takes what a root says of the other partitions, and how many pages it has committed.
+func (a *Allowance) hear(others *wire.Totals, archived int64) {
+	a.savedElsewhere, a.filesElsewhere, a.archived = others.GetSaved(), others.GetLinkedFiles(), archived
+}
 
 // limitsPages reports whether the number of pages is limited.
-func (a *Allowance) limitsPages() bool {
-	_, limited := a.pagesLeft(0)
-	return limited
-}
+func (a *Allowance) limitsPages() bool { return a.MaxPages != nil }
 
-// pagesLeft returns how many pages may follow those that are saved. The number is negative if the limit has been lowered below them.
+// pagesLeft returns how many pages the whole crawl may save after those of this partition, as far as the partition knows.
+// The number is negative if the limit has been lowered below them.
 func (a *Allowance) pagesLeft(saved int64) (left int64, limited bool) {
 	if limit := a.MaxPages; limit != nil {
-		return *limit - saved, true
+		return *limit - saved - a.savedElsewhere, true
 	}
 	return 0, false
+}
+
+// pagesGranted returns how many of those this partition may save.
+func (a *Allowance) pagesGranted(saved int64) (left int64, limited bool) {
+	if limit := a.MaxPages; limit != nil {
+		return min(*limit, a.ceiling) - saved, true
+	}
+	return 0, false
+}
+
+// hasAllPages reports whether the crawl has reached max_pages. Only the root knows that for sure of a divided crawl.
+func (a *Allowance) hasAllPages(saved int64) bool {
+	return a.MaxPages != nil && max(saved, a.archived) >= *a.MaxPages
 }

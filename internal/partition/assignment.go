@@ -70,7 +70,7 @@ func (p *Partition) applyAssignment(a *wire.Assignment) error {
 	} else {
 		widened.Seeds = slices.Concat(spec.Seeds, p.addedSeeds)
 	}
-	terms, err := newTerms(p.terms.version()+1, p.lease, widened, len(spec.GivenSeeds()), len(a.Lists) > 0 || p.addedSeedBytes > maxAddedSeedBytes)
+	terms, err := newTerms(p.terms.version()+1, p.lease, widened, len(spec.GivenSeeds()), len(a.Lists) > 0 || p.isDivided() || p.addedSeedBytes > maxAddedSeedBytes)
 	if err != nil {
 		return fmt.Errorf("%w: %w", pack.ErrDamaged, err)
 	}
@@ -78,7 +78,7 @@ func (p *Partition) applyAssignment(a *wire.Assignment) error {
 	p.cfg.Memory.SetWeight(spec.Weight, int(a.Owner.GetTotalWeight()))
 	p.version, p.run, p.spec, p.lists, p.terms = a.Version, a.Run, spec, a.Lists, terms
 	p.owner, p.permits.exclusions.steps = a.Owner, stepsPerVisit
-	p.seedRoutes, p.allowance = spec.SeedRoutes(), allowanceOf(&spec)
+	p.seedRoutes, p.allowance.Limits = spec.SeedRoutes(), limitsOf(&spec)
 	return nil
 }
 

@@ -164,12 +164,10 @@ func (p *carryover) concludeBacklog(c *wire.Conclusion) {
 	}
 	if why := string(crawl.SkipBacklog); left > 0 {
 		c.Skips[why] = p.counts.Skips[why] + left
-		p.changes.results++
 	}
 	// The leader corrects this count when it stores the backlog, but users may look before that.
 	if over := p.frontier.Stats().Pending + p.frontier.CountPutOff() - backlogs.MaxURLs; over > 0 && p.spec.Collection != "" {
 		c.Warnings = append(c.Warnings, &wire.Warning{Code: string(crawl.WarnBacklogFull), Count: over})
-		p.changes.results++
 	}
 }
 

@@ -79,7 +79,7 @@ func (p *chains) keepForLast(t *task) {
 // releaseChecks lets those be saved, once the crawl has nothing else left.
 func (p *chains) releaseChecks(now time.Time) {
 	last := p.redirects.last
-	if len(last) == 0 || len(last) < p.redirects.items() || !p.onlyRedirectsAreLeft() || p.renders.Len() > 0 || p.frontier.CountPutOff() > 0 {
+	if len(last) == 0 || len(last) < p.redirects.items() || !p.onlyRedirectsAreLeft() || p.renders.Len() > 0 || p.frontier.CountPutOff() > 0 || p.othersWork() {
 		return
 	}
 	for i := range last {
@@ -91,7 +91,7 @@ func (p *chains) releaseChecks(now time.Time) {
 
 // checkAnswered queues a check that is where a page ends up once it has come back.
 func (p *chains) checkAnswered(t *task, result *wire.Result) {
-	if result.Redirect != nil || result.Status >= http.StatusBadRequest {
+	if t.isScout || result.Redirect != nil || result.Status >= http.StatusBadRequest {
 		return
 	}
 	for _, r := range p.redirects.held {

@@ -36,6 +36,8 @@ type PendingCommit struct {
 	store     store.Store
 	sweep     *wire.Sweep
 	adopted   []*wire.AdoptedPart
+	part      *wire.PartState
+	outbox    []*wire.Batch
 	frontier  *frontier.PendingCommit // nil if the position stays
 	keep      int                     // pieces of the log
 	written
@@ -49,6 +51,7 @@ type written struct {
 	moved   spanList
 	shelves []*wire.Shelf // all, if it adds any
 	own     *Section
+	added   []*wire.Span
 
 	looseBytes int64 // of its extent's entries
 }
@@ -73,8 +76,7 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 		c.commit.Ending, c.commit.Reason = p.departure.ending()
 		c.commit.Successor = p.departure.handOver.successor
 		if c.commit.Ending == wire.Ending_FINISH {
-			c.commit.Conclusion = p.carryover.conclude()
-			p.carryover.concludeBacklog(c.commit.Conclusion)
+			c.commit.Conclusion = p.carryover.finish()
 		} else {
 			p.lender.failOpenPosts(now)
 		}
@@ -219,7 +221,7 @@ func (c *PendingCommit) Write(w *pack.Writer) *wire.Commit {
 	if len(own) == 1 {
 		c.own = &Section{added[len(added)-1], c.changes.records}
 	}
-	c.changes.records = nil
+	c.changes.records, c.added = nil, added
 	c.spans, c.moved = c.log.spans.with(added), c.log.moved.with(c.changes.moved)
 	for _, span := range c.changes.moved {
 		fresh = append(fresh, span.Ref.Object)
@@ -227,7 +229,7 @@ func (c *PendingCommit) Write(w *pack.Writer) *wire.Commit {
 
 	entry := &wire.LogEntry{
 		Sequence: position.Sequence, Frontier: c.data, Objects: slices.Concat(c.frontier.Objects, spilled), ObjectShelves: c.frontier.Shelves,
-		Novelty: c.novelty, Adopted: c.adopted, Held: c.held, BacklogNotes: c.notes,
+		Novelty: c.novelty, Adopted: c.adopted, Part: c.part, Outbox: c.outbox, Held: c.held, BacklogNotes: c.notes,
 		Spans: added, Moved: c.changes.moved, Seeds: c.changes.seeds, Robots: c.robots, Hosts: c.hosts, Cookies: c.cookies, Redirects: c.redirects, Renders: c.renders.Entry, Sweep: c.sweep,
 	}
 	if c.keep == 0 {
@@ -293,12 +295,14 @@ func (p *Partition) Committed(now time.Time, c *PendingCommit, result *wire.Comm
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if c.commit.Position != nil {
+		p.committed = c.commit.Position
 		p.departure.commits.landed(now)
+		p.division.landed(c)
 	}
-	if p.intake.rereads.Committed(l.position); !p.intake.rereads.Idle(p.frontier.Stats()) {
+	if p.intake.noteCommitted(p.committed); !p.intake.rereads.Idle(p.frontier.Stats()) {
 		p.cfg.Wake()
 	}
-	rendersDue := !p.departure.closed && p.intake.renders.Committed(c.renders, l.position)
+	rendersDue := !p.departure.closed && p.intake.renders.Committed(c.renders)
 	if rendersDue || p.departure.handOver.wanted || p.commitLog.awaitsSealing || p.tally.failureBytes > freeFailureBytes {
 		p.cfg.Wake()
 	}
@@ -307,6 +311,7 @@ func (p *Partition) Committed(now time.Time, c *PendingCommit, result *wire.Comm
 		p.commitLog.logBytes = l.size()
 		p.commitLog.chargeState()
 		sealable := l.spans.count - l.gapSpans
-		p.commitLog.awaitsSealing = sealable > maxUnsealedSpans || sealable > unsealedSpansOverBudget && p.cfg.Memory.OverBudget()
+		tooMany := sealable > maxUnsealedSpans || sealable > unsealedSpansOverBudget && p.cfg.Memory.OverBudget()
+		p.commitLog.awaitsSealing = tooMany && !p.isDivided() // Only its root is sealed.
 	}
 }

@@ -59,7 +59,7 @@ func (p *Partition) connect() {
 	p.chains.chainsNeeds = chainsNeeds{
 		common:  &p.common,
 		changes: &p.commitLog.changes, files: &p.intake.files, lastID: &p.lender.lastID, limits: &p.budget.limits,
-		log: p.commitLog.log, outages: &p.budget.outages, queue: &p.hosts.queue, renders: p.intake.renders,
+		outages: &p.budget.outages, queue: &p.hosts.queue, renders: p.intake.renders,
 		rereads: p.intake.rereads, signing: &p.results.signing, stopBy: &p.departure.stopBy,
 		budget: &p.budget, hosts: &p.hosts, intake: &p.intake, jars: &p.jars, lender: &p.lender, results: &p.results,
 		tally: &p.tally,
@@ -81,6 +81,13 @@ func (p *Partition) connect() {
 		closed: &p.departure.closed, exclusions: &p.permits.exclusions, failureBytes: &p.tally.failureBytes, queue: &p.hosts.queue,
 		renders: p.intake.renders, robots: p.permits.robots, unrecorded: &p.triage.unrecorded,
 		budget: &p.budget, hosts: &p.hosts,
+	}
+	p.division.divisionNeeds = divisionNeeds{
+		common:  &p.common,
+		changes: &p.commitLog.changes, closed: &p.departure.closed, commits: &p.departure.commits, handOver: &p.departure.handOver,
+		limits: &p.budget.limits, queue: &p.hosts.queue, redirects: &p.chains.redirects, renders: p.intake.renders,
+		rereads: p.intake.rereads, reserved: &p.lender.reserved,
+		carryover: &p.carryover, chains: &p.chains, departure: &p.departure,
 	}
 	p.departure.departureNeeds = departureNeeds{
 		common: &p.common, durables: durables,

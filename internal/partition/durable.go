@@ -24,7 +24,7 @@ type durable interface {
 
 // durables lists them in the order in which they are restored. The last two may admit links, which needs the others.
 func (p *Partition) durables() []durable {
-	return []durable{&p.permits, &p.chains, &p.triage, &p.jars, &p.results, &p.intake, &p.carryover}
+	return []durable{&p.permits, &p.chains, &p.triage, &p.jars, &p.results, &p.division, &p.intake, &p.carryover}
 }
 
 func (c *PendingCommit) isCheckpoint() bool { return c.keep == 0 }
@@ -73,9 +73,18 @@ func (p *results) Size() int64                                                 {
 func (p *results) Idle(frontier.Stats) bool                                    { return true }
 
 func (p *intake) Restore(_ time.Time, position *wire.Position, log []*wire.LogEntry) {
-	p.renders = rendering.Open(p.rendered, p.cfg.Memory, position, log)
+	p.renders = rendering.Open(p.rendered, p.cfg.Memory, log)
 	p.rereads = reread.Open(p.frontier, p.spec.Scope, position, log)
+	p.noteCommitted(position)
 	p.reviewScope(p.terms.Scope.Listed())
+}
+
+// noteCommitted lets renders and rereadings read the archive up to a commit. That of a divided crawl has it only once the root says so.
+func (p *intake) noteCommitted(position *wire.Position) {
+	if !p.isDivided() {
+		p.rereads.Readable(position)
+		p.renders.Readable(position.GetArchiveBytes(), position.GetSaved()+position.GetFailed())
+	}
 }
 
 func (p *intake) Take(c *PendingCommit) {

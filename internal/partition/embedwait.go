@@ -41,7 +41,7 @@ func (p *budget) isThirdParty(name string) bool {
 func (p *budget) reviewEmbeds(now time.Time) time.Time {
 	q, w, limit := p.queue, &p.embedWait, p.allowance.EmbedWaitS
 	w.pause(now)
-	hasOwn := q.ownHosts > 0 || q.window.own() > 0
+	hasOwn := q.ownHosts > 0 || q.window.own() > 0 || p.others.GetOwn()
 	if hasOwn {
 		w.waited = 0
 	}

@@ -19,18 +19,18 @@ const (
 // sieveGrace is how much longer a suspended crawl is held while its links are counted.
 const sieveGrace = 5 * time.Second
 
-// ending says how the partition should leave its holder, if it should.
+// ending says how the partition should leave its holder, if it should. Only the root finishes or pauses a
+// divided crawl. There FINISH means that the partition is to stay and do nothing, until mail or a change gives it more to do.
 func (p *departure) ending() (wire.Ending, string) {
 	stats, limits := p.frontier.Stats(), &p.allowance
-	pagesLeft, limited := limits.pagesLeft(p.counts.Saved)
 	switch {
-	case !p.run, p.handOver.leaving && stats.Unsieved > 0: // the next holder counts those links, and then checks the limits
+	case !p.run, p.handOver.leaving && (stats.Unsieved > 0 || p.isDivided()): // the next holder counts those links, and then checks the limits
 		return wire.Ending_RELEASE, ""
-	case limited && pagesLeft <= 0:
+	case limits.hasAllPages(p.counts.Saved):
 		return wire.Ending_FINISH, crawl.ReasonMaxPages
 	case p.hasNothingToFetch(stats) && p.allAreIdle(stats):
 		return wire.Ending_FINISH, p.budget.finishReason()
-	case limits.MaxFrontier != nil && stats.Pending-int64(len(p.redirects.awaited)) > *limits.MaxFrontier: // as shown: see discovered
+	case limits.MaxFrontier != nil && !p.isDivided() && stats.Pending-int64(len(p.redirects.awaited)) > *limits.MaxFrontier: // as shown: see discovered
 		return wire.Ending_PAUSE, crawl.ReasonMaxFrontier
 	case p.handOver.leaving:
 		return wire.Ending_RELEASE, ""
@@ -73,6 +73,9 @@ func (p *departure) checkEnding(now time.Time) (stopped bool) {
 		}
 		p.lender.recallAll()
 	}
+	if ending == wire.Ending_FINISH && p.isDivided() {
+		return false
+	}
 	stopped = ending == wire.Ending_FINISH || p.queue.lent == 0 || !now.Before(p.stopBy)
 	if unsieved && !p.handOver.leaving {
 		// Nobody will check the remaining links after this commit, so wait until they are
@@ -98,6 +101,9 @@ func (p *departure) hurrySieve(ending wire.Ending) (unsieved bool) {
 
 // listedURLs returns how many different seeds the unread lists have at least. A crawl that stops need not read them to say so.
 func (p *departure) listedURLs() (n int64) {
+	if p.isDivided() {
+		return 0 // It cannot tell how many are its own.
+	}
 	for _, list := range p.lists {
 		if p.frontier.SeedsRead() < list.First+list.Seeds {
 			n = max(n, list.Distinct-p.spec.Retry.Listed) // Lists may overlap.

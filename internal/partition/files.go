@@ -43,7 +43,7 @@ func (f *linkedFiles) admit(e crawl.Entry, a *assignment) bool {
 	if !needsPlace(e, a) || f.open[digest(e.URL)] {
 		return true
 	}
-	if f.settled+int64(len(f.open)) >= a.allowance.LinkedFiles(countSeeds(len(a.spec.Seeds), a.lists)) {
+	if f.settled+int64(len(f.open))+a.allowance.filesElsewhere >= a.allowance.LinkedFiles(countSeeds(len(a.spec.Seeds), a.lists)) {
 		return false
 	}
 	if f.open == nil {

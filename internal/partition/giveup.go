@@ -33,7 +33,7 @@ func (p *triage) timeout(now time.Time, t *task) time.Duration {
 // onlyOverdueAreLeft reports whether hosts may be given up, unless the frontier has others that it has yet to report.
 func (p *triage) onlyOverdueAreLeft() bool {
 	q := p.queue
-	return q.inPhase[working]+q.inPhase[resting] == 0 && q.window.unfinished() == 0 && !p.budget.webDown()
+	return q.inPhase[working]+q.inPhase[resting] == 0 && q.window.unfinished() == 0 && !p.othersWork() && !p.budget.webDown()
 }
 
 // reviewOverdue gives up overdue hosts if the crawl has nothing else to do. Otherwise it lets them be probed.
@@ -70,7 +70,7 @@ func (p *triage) concludeOverdue(now time.Time, h *host) bool {
 	q := p.queue
 	reachedSince := func(then time.Time) bool { return p.cfg.WebReachedSince == nil || p.cfg.WebReachedSince(then, h.name) }
 	ending := h.trouble.Ending(trouble.Surroundings{
-		HasNew: h.newPages() > 0 || h.loading, HasSaved: p.counts.Saved > 0, AnsweredAt: q.answeredAt, WebDownAt: q.webDownAt,
+		HasNew: h.newPages() > 0 || h.loading, HasSaved: p.counts.Saved+p.others.GetSaved() > 0, AnsweredAt: q.answeredAt, WebDownAt: q.webDownAt,
 	})
 	switch {
 	case now.Before(ending.NotBefore):

@@ -28,19 +28,25 @@ func (p *carryover) unfinished() (all []*wire.Warning) {
 	return all
 }
 
+// finish returns the conclusion for the commit that finishes the crawl.
+func (p *carryover) finish() *wire.Conclusion {
+	c := p.conclude()
+	// Readers tell positions apart by their sequence, and the last must have what is unfinished as it is now.
+	if len(c.Warnings)+len(c.Skips)+len(p.committed.GetUnfinished())+len(p.unfinished()) > 0 {
+		p.changes.results++
+	}
+	return c
+}
+
 // conclude counts the links that limits have left out. It is for the crawl's finish: until then
 // the links that are put off may return, and a shorter way may turn up to any URL that max_depth has left out.
 func (p *carryover) conclude() *wire.Conclusion {
 	c := &wire.Conclusion{Skips: map[string]int64{}}
 	warn := func(code crawl.WarningCode, count int64, url string) {
 		c.Warnings = append(c.Warnings, &wire.Warning{Code: string(code), Count: count, Example: example(url)})
-		p.changes.results++ // Readers tell positions apart by their sequence.
 	}
 	if count, url := p.frontier.LeftOut(); count > 0 && p.spec.Scope.MaxDepth != nil {
 		warn(crawl.WarnDepthLimit, count, url)
-	}
-	if len(p.log.position.GetUnfinished())+len(p.unfinished()) > 0 {
-		p.changes.results++ // The last position must have them as they are now.
 	}
 	if n, why := p.stoppedLinks(), string(p.limits.reached); n > 0 && why != "" {
 		if last := p.redirects.last; len(last) > 0 {
@@ -50,6 +56,7 @@ func (p *carryover) conclude() *wire.Conclusion {
 		c.Skips[why] = skips[why] + n
 		warn(crawl.WarnCrawlLimit, skips[string(crawl.StopBytes)]+skips[string(crawl.StopSeconds)]+n, cmp.Or(p.limits.example, p.frontier.FirstPutOff()))
 	}
+	p.concludeBacklog(c)
 	return c
 }
 
@@ -61,5 +68,5 @@ func (p *carryover) pending() int64 {
 // stoppedLinks counts what max_bytes or max_seconds keeps from being fetched: the links that are put off, but
 // for those that have since been saved as embeds, and the seeds that lie unread in lists. Added seeds are such a list.
 func (p *carryover) stoppedLinks() int64 {
-	return min(p.frontier.CountPutOff()+int64(len(p.redirects.last)), p.pending()) + frontier.UnreadSeeds(p.lists, p.frontier.SeedsRead())
+	return min(p.frontier.CountPutOff()+int64(len(p.redirects.last)), p.pending()) + p.expectedOf(frontier.UnreadSeeds(p.lists, p.frontier.SeedsRead()))
 }

@@ -46,7 +46,7 @@ func (p *lender) mayLend() bool {
 
 // pagesAllowed is how many pages the next visit may have under the crawl's limits.
 func (p *lender) pagesAllowed() int {
-	if p.redirects.behind {
+	if p.redirects.behind || p.budget.awaitsOthersBytes() {
 		return 0
 	}
 	room := p.budget.frontierRoom()
@@ -57,7 +57,7 @@ func (p *lender) pagesAllowed() int {
 			return 0
 		}
 	}
-	if unsaved, limited := p.allowance.pagesLeft(p.counts.Saved); limited {
+	if unsaved, limited := p.allowance.pagesGranted(p.counts.Saved); limited {
 		left := p.redirects.pages().leave(unsaved) - p.pagesOnLoan()
 		// Spread the last pages over the visits, so that none is left to finish alone.
 		// The first visits are short too, since it is not yet known how much room their pages' embeds need.

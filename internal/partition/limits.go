@@ -69,7 +69,7 @@ func (p *budget) limitReached(now time.Time) (_ crawl.Skip, deadline time.Time) 
 		deadline = p.limits.began.Add(time.Duration(*limits.MaxSeconds) * time.Second)
 	}
 	switch {
-	case limits.MaxBytes != nil && p.limits.bytes >= *limits.MaxBytes:
+	case limits.MaxBytes != nil && p.crawlBytes() >= *limits.MaxBytes:
 		return crawl.StopBytes, time.Time{}
 	case limits.MaxSeconds != nil && !now.Before(deadline):
 		return crawl.StopSeconds, time.Time{}
@@ -83,7 +83,19 @@ func (p *budget) byteRoom() int64 {
 	if limit == nil || p.limits.reached != "" {
 		return 0
 	}
-	return max(1, (*limit-p.limits.bytes)/int64(2*len(p.queue.turns)))
+	return max(1, p.shareOf(*limit-p.crawlBytes())/int64(2*len(p.queue.turns)))
+}
+
+// crawlBytes is the size of the whole crawl's archive, uncommitted pages included.
+func (p *budget) crawlBytes() int64 { return p.limits.bytes + p.others.GetArchiveBytes() }
+
+// awaitsOthersBytes reports whether a partition has used its share of what max_bytes had left, and must first hear what the others have used.
+func (p *budget) awaitsOthersBytes() bool {
+	limit := p.allowance.MaxBytes
+	if limit == nil || p.others.GetParts() == 0 || p.limits.reached != "" {
+		return false
+	}
+	return !p.isHeard || p.limits.bytes-p.adoptedBytes > p.shareOf(*limit-p.crawlBytes())
 }
 
 // reviewLimits stops the crawl's links once it has reached a limit. It returns when to look again, or zero.
@@ -250,7 +262,7 @@ func (p *budget) frontierRoom() int64 {
 		return plenty
 	}
 	stats := p.frontier.Stats()
-	room := int64(float64(*limit-stats.Pending-stats.Unsieved)/2/max(p.limits.linksPerPage, 1)) - *p.reserved
+	room := int64(float64(p.shareOf(*limit-stats.Pending-stats.Unsieved-p.others.GetPending()))/2/max(p.limits.linksPerPage, 1)) - *p.reserved
 	if stats.Unsieved+*p.reserved == 0 {
 		room = max(room, 1)
 	}

@@ -151,7 +151,7 @@ func (p *lender) buildReply(now time.Time, l *loan, request *wire.ExchangeReques
 // needsResults reports whether the crawl would have more to fetch, or would be done,
 // if it had the results of a loan.
 func (p *lender) needsResults(now time.Time, l *loan) bool {
-	if left, limited := p.allowance.pagesLeft(p.counts.Saved); limited && p.reserved >= left {
+	if left, limited := p.allowance.pagesGranted(p.counts.Saved); limited && p.reserved >= left {
 		return true
 	}
 	for _, t := range l.tasks {

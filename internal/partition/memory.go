@@ -6,6 +6,7 @@ const (
 	taskBytes   = 512
 	recordBytes = 256 // for what history has of a URL or a host that has failed, or of a control
 	digestBytes = 24
+	spanBytes   = 250
 	seedsCopies = 4 // in the assignment, the spec, the scope, and the terms that are sent
 )
 

@@ -134,7 +134,7 @@ func (p *results) checkAlias(now time.Time, t *task, chosen int) verdict {
 	if !p.terms.Scope.JudgesContent() || t.checkKey != 0 || !t.item.Details.AsksForURL() {
 		return allowed
 	}
-	if left, limited := p.allowance.pagesLeft(p.counts.Saved); limited && p.redirects.pages().leave(left) <= p.lender.pagesOnLoan()+int64(chosen) {
+	if left, limited := p.allowance.pagesGranted(p.counts.Saved); limited && p.redirects.pages().leave(left) <= p.lender.pagesOnLoan()+int64(chosen) {
 		return postponed // Aliases have taken the room that the visit had when it was sized.
 	}
 	c, e := &p.content, t.item.Entry

@@ -22,9 +22,10 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 	position := a.Head.GetPosition()
 	p := &Partition{
 		common: common{
-			cfg:     cfg,
-			holding: holding{crawl: a.Crawl, token: a.Head.Token, lease: fmt.Sprintf("%s/%d", a.Head.PartitionID(), a.Head.Token)},
-			counts:  &wire.Position{Saved: position.GetSaved(), Failed: position.GetFailed(), Skips: map[string]int64{}, Needs: position.GetNeeds(), Mends: position.GetMends()},
+			cfg:        cfg,
+			holding:    holding{crawl: a.Crawl, token: a.Head.Token, lease: fmt.Sprintf("%s/%d", a.Head.PartitionID(), a.Head.Token)},
+			assignment: assignment{allowance: newAllowance()}, elsewhere: newElsewhere(a), committed: position,
+			counts: &wire.Position{Saved: position.GetSaved(), Failed: position.GetFailed(), Skips: map[string]int64{}, Needs: position.GetNeeds(), Mends: position.GetMends()},
 		},
 		hosts:     hosts{queue: newQueue()},
 		permits:   permits{robots: robotstxt.NewCache(cfg.Memory)},
@@ -58,6 +59,9 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 	if err := p.openFrontier(ctx, stored.Entries); err != nil {
 		return nil, err
 	}
+	if p.post = frontier.PostOf(p.frontier); p.isDivided() {
+		p.division.open(a, stored.Unsealed(a.Head))
+	}
 	for _, part := range p.durables() {
 		p.connect()
 		part.Restore(clock(), position, stored.Entries)
@@ -81,7 +85,7 @@ func (p *Partition) openFrontier(ctx context.Context, entries []*wire.LogEntry) 
 	cfg := frontier.Config{
 		Pool: p.cfg.Pool, Memory: p.cfg.Memory, CPU: p.cfg.CPU, Store: p.cfg.Store, NewName: p.cfg.NewName, Wake: p.cfg.Wake,
 		Scope: p.terms.Scope, Lists: p.lists, MindDepth: p.spec.Scope.MindsDepth(), Garbled: p.cfg.Garbled, Retry: p.spec.Retry,
-		KeepsOutside: seedsBringLinksBack(&p.spec),
+		KeepsOutside: seedsBringLinksBack(&p.spec), Part: p.frontierPart(),
 	}
 	if p.commitLog.log.position.GetSequence() > 0 {
 		if len(entries) == 0 {

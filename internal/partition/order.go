@@ -48,7 +48,7 @@ func (p *budget) linkRoom() int64 {
 	if !limited {
 		return plenty
 	}
-	waiting := r.waiting + p.renders.ExpectedURLs() + p.frontier.UnreportedEmbeds()
+	waiting := r.waiting + p.renders.ExpectedURLs() + p.frontier.UnreportedEmbeds() + p.embedsElsewhere()
 	embeds := r.taken + waiting
 	if r.pages == 0 && p.counts.Saved > 0 { // A new holder does not know what the last one saw.
 		embeds = max(embeds, 1)
@@ -60,7 +60,7 @@ func (p *budget) linkRoom() int64 {
 	if waiting == 0 { // Held redirects may be waiting for links.
 		left = max(left, 1)
 	}
-	room := left * pages / (pages + 2*embeds)
+	room := p.shareOf(left * pages / (pages + 2*embeds))
 	// One page is always worth beginning, or the crawl would end short of max_pages.
 	return max(room, min(left, 1)) - *p.reserved
 }

@@ -27,7 +27,6 @@ type chainsNeeds struct {
 	files   *linkedFiles     // owned by intake
 	lastID  *int64           // owned by lender
 	limits  *limits          // owned by budget
-	log     *log             // owned by commitLog
 	outages *outages         // owned by budget
 	queue   *queue           // owned by hosts
 	renders *rendering.Queue // owned by intake

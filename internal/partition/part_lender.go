@@ -37,6 +37,7 @@ type lenderNeeds struct {
 	stopBy     *time.Time    // owned by departure
 
 	budget interface {
+		awaitsOthersBytes() bool
 		byteRoom() int64
 		frontierRoom() int64
 		visitBegan(now time.Time, v *visit)

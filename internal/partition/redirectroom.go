@@ -22,7 +22,7 @@ func (s *redirects) pages() heldPages {
 
 // lacksRoom holds a redirect until the pages on loan show whether max_pages has room for it. It reports whether it did.
 func (p *chains) lacksRoom(t *task, r *heldRedirect) bool {
-	left, limited := p.allowance.pagesLeft(p.counts.Saved)
+	left, limited := p.allowance.pagesGranted(p.counts.Saved)
 	if !limited || r.unlikely || t.checkKey != 0 || len(r.result.Redirect.Records) == 0 {
 		return false
 	}

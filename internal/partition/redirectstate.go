@@ -37,6 +37,7 @@ type heldRedirect struct {
 	unlikely bool // to come back: browsers may remember it, and no cookie has been set
 	stands   bool // a repeated request has shown that it is no refusal
 	broken   bool // its target is a check, so if it is saved it will not replay
+	hasScout bool // see scouts.go
 }
 
 // A target is a URL that held redirects wait for.
@@ -45,6 +46,7 @@ type target struct {
 	unsure    bool // whether it is new, until a large frontier has sieved it
 	inherited bool // from an earlier holder, whose redirect has not come again yet
 	linked    bool // a link leads to it too
+	isScout   bool
 }
 
 // redirects are those that a crawl holds. The zero value is empty.
@@ -56,7 +58,8 @@ type redirects struct {
 	parked  []frontier.Item // targets whose redirects an earlier holder held
 	last    []frontier.Item // checks that are linked as pages, and wait until no other page can need them
 
-	begun map[uint64]bool // the digests of the URLs without an outcome at which a chain has begun
+	begun   map[uint64]bool // the digests of the URLs without an outcome at which a chain has begun
+	scouted map[uint64]bool // the digests of targets in other partitions from which no chain has come back
 
 	knownChecks
 	heldByPlace
@@ -77,7 +80,7 @@ type knownChecks struct {
 }
 
 func (s *redirects) size() int {
-	return s.bytes + 512*s.items() + 64*(len(s.awaited)+len(s.begun)) + 32*len(s.checks)
+	return s.bytes + 512*s.items() + 64*(len(s.awaited)+len(s.begun)) + 32*(len(s.checks)+len(s.scouted))
 }
 
 // items counts those that are taken from the frontier, and are no tasks.

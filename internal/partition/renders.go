@@ -65,8 +65,8 @@ func (p *renderedCrawl) Spec() *crawl.Spec { return &p.spec }
 
 func (p *renderedCrawl) Progress() rendering.Progress {
 	return rendering.Progress{
-		Settled:   p.counts.Saved + p.counts.Failed,
-		Exhausted: p.frontier.Stats().Exhausted,
+		Settled:   p.counts.Saved + p.counts.Failed + p.settled,
+		Exhausted: p.frontier.Stats().Exhausted && !p.others.GetFetching() && !p.hasMailOut(),
 		Stopping:  !p.stopBy.IsZero(),
 		InOutage:  p.budget.inOutage(),
 		AtLimit:   p.limits.reached != "",
@@ -86,7 +86,7 @@ func (p *renderedCrawl) NewJob() *wire.RenderJob {
 	if p.encodedTerms.GetVersion() != p.terms.Version {
 		p.encodedTerms = p.terms.encode()
 	}
-	return &wire.RenderJob{Crawl: p.crawl, Tenant: p.owner.GetTenant(), Terms: p.encodedTerms}
+	return &wire.RenderJob{Crawl: wire.PartitionID(p.crawl).Crawl(), Tenant: p.owner.GetTenant(), Terms: p.encodedTerms}
 }
 
 func (p *renderedCrawl) AdsOf(page *wire.RenderPage) (servers adservers.List, gets bool) {
@@ -95,6 +95,9 @@ func (p *renderedCrawl) AdsOf(page *wire.RenderPage) (servers adservers.List, ge
 
 func (p *renderedCrawl) Prospect(name string) rendering.Prospect {
 	url, _, _ := strings.Cut(name, " ") // See index.Entry.Name.
+	if !p.post.Has(url) {
+		return rendering.Prospect{MayCome: p.othersWork(), BehindLinks: len(p.queue.reserve.held) > 0 && p.embedsElsewhere() == 0}
+	}
 	if h := p.queue.hosts[weburl.Host(url)]; h != nil && h.phase != noWork {
 		return rendering.Prospect{
 			MayCome:     h.phase != overdue,

@@ -198,5 +198,5 @@ func (p *intake) takeSweep(c *frontier.PendingCommit) *wire.Sweep {
 	if c.Widened {
 		p.seedAdded()
 	}
-	return p.rereads.Take(c.Checkpoint)
+	return p.rereads.Take(p.committed.GetSequence()+1, c.Checkpoint)
 }

@@ -17,6 +17,7 @@ type task struct {
 	lost     int    // loans that expired with it
 	allowed  bool   // by robots.txt
 	checkKey uint64 // unless zero, it is a check of cookies from outside the frontier, and is awaited under this key
+	isScout  bool   // it has a checkKey, and is asked for in place of another partition: see scouts.go
 
 	checkedUnder uint64 // the ID of the exclusions for which excluded is known
 	excluded     bool

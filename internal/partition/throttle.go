@@ -30,7 +30,7 @@ func (p *commitLog) throttledUntil(now time.Time) time.Time {
 // throttled names the budget that the crawl has used up, if any.
 func (p *commitLog) throttled() crawl.Bottleneck {
 	switch {
-	case p.changes.bytes > maxUncommittedBytes, p.changes.results > maxUncommittedResults:
+	case p.changes.bytes > maxUncommittedBytes, p.changes.results > maxUncommittedResults, p.isAhead:
 		return crawl.ByStore
 	case *p.failureBytes > freeFailureBytes && p.cfg.HasMemory != nil && !p.cfg.HasMemory():
 		return crawl.ByMemory

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/partition/rendering"
@@ -31,7 +32,7 @@ func (p *Partition) Tick(now time.Time) (TickResult, error) {
 	if p.departure.closed {
 		return result, nil
 	}
-	if err := p.frontier.Stats().Err; err != nil {
+	if err := cmp.Or(p.frontier.Stats().Err, p.division.err); err != nil {
 		return result, err
 	}
 	result.Next = wait.Earliest(result.Next, p.permits.reviewExcludedSeeds(now))

@@ -33,7 +33,10 @@ func (c tileCount) fit(links crawl.Links, most int64) (_ crawl.Links, kept int64
 	return fitting.Links(), kept, cut
 }
 
-func (p *intake) maxTiles() int64 { return p.spec.MaxTiles(countSeeds(len(p.spec.Seeds), p.lists)) }
+// maxTiles is how many this partition may have queued.
+func (p *intake) maxTiles() int64 {
+	return p.spec.MaxTiles(countSeeds(len(p.spec.Seeds), p.lists)) - p.others.GetTiles()
+}
 
 // fitTiles returns a descriptor's links without the tiles that the crawl has no room for, and how many tiles remain.
 func (p *intake) fitTiles(from crawl.Entry, links crawl.Links) (crawl.Links, int64) {

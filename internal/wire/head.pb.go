@@ -395,7 +395,8 @@ func (x *Head) GetWitnessed() *Head {
 type Buckets struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	First         int32                  `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
-	End           int32                  `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"` // the first beyond the range
+	End           int32                  `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`      // the first beyond the range
+	Secret        []byte                 `protobuf:"bytes,3,opt,name=secret,proto3" json:"secret,omitempty"` // which decides the bucket of each domain. All parts of a crawl have the same, and no site may learn it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -442,6 +443,13 @@ func (x *Buckets) GetEnd() int32 {
 		return x.End
 	}
 	return 0
+}
+
+func (x *Buckets) GetSecret() []byte {
+	if x != nil {
+		return x.Secret
+	}
+	return nil
 }
 
 // A Conclusion counts the links that limits have left out. It enters the position only if
@@ -4453,10 +4461,11 @@ const file_head_proto_rawDesc = "" +
 	"\abuckets\x18\x8f\x02 \x01(\v2\x12.fairshare.BucketsR\abuckets\x12 \n" +
 	"\vpart_tokens\x18\x90\x02 \x03(\x03R\n" +
 	"partTokens\x12-\n" +
-	"\twitnessed\x18( \x01(\v2\x0f.fairshare.HeadR\twitnessed\"1\n" +
+	"\twitnessed\x18( \x01(\v2\x0f.fairshare.HeadR\twitnessed\"I\n" +
 	"\aBuckets\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x05R\x05first\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x05R\x03end\"\xae\x01\n" +
+	"\x03end\x18\x02 \x01(\x05R\x03end\x12\x16\n" +
+	"\x06secret\x18\x03 \x01(\fR\x06secret\"\xae\x01\n" +
 	"\n" +
 	"Conclusion\x126\n" +
 	"\x05skips\x18\x01 \x03(\v2 .fairshare.Conclusion.SkipsEntryR\x05skips\x12.\n" +

@@ -323,7 +323,8 @@ type PartAnswer struct {
 	MailHeld        int64   `protobuf:"varint,11,opt,name=mail_held,json=mailHeld,proto3" json:"mail_held,omitempty"` // the next report need not repeat the batches up to this one. A new root lowers it
 	Mail            []*Mail `protobuf:"bytes,12,rep,name=mail,proto3" json:"mail,omitempty"`
 	Others          *Totals `protobuf:"bytes,13,opt,name=others,proto3" json:"others,omitempty"`
-	Short           bool    `protobuf:"varint,14,opt,name=short,proto3" json:"short,omitempty"` // some part wants pages and none are free, so this one should return those that it cannot use at once
+	Short           bool    `protobuf:"varint,14,opt,name=short,proto3" json:"short,omitempty"`     // some part wants pages and none are free, so this one should return those that it cannot use at once
+	Settled         int64   `protobuf:"varint,15,opt,name=settled,proto3" json:"settled,omitempty"` // the URLs that the crawl has saved or given up, as the root has committed them
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -454,6 +455,13 @@ func (x *PartAnswer) GetShort() bool {
 		return x.Short
 	}
 	return false
+}
+
+func (x *PartAnswer) GetSettled() int64 {
+	if x != nil {
+		return x.Settled
+	}
+	return 0
 }
 
 // Mail is the next of one sender's batches that have parcels for the receiver, with only those parcels.
@@ -681,7 +689,7 @@ const file_root_proto_rawDesc = "" +
 	"\x06embeds\x18\n" +
 	" \x01(\x03R\x06embeds\x12\x18\n" +
 	"\agranted\x18\v \x01(\x03R\agranted\x12\x16\n" +
-	"\x06wanted\x18\f \x01(\x03R\x06wanted\"\xd8\x03\n" +
+	"\x06wanted\x18\f \x01(\x03R\x06wanted\"\xf2\x03\n" +
 	"\n" +
 	"PartAnswer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12)\n" +
@@ -698,7 +706,8 @@ const file_root_proto_rawDesc = "" +
 	"\tmail_held\x18\v \x01(\x03R\bmailHeld\x12#\n" +
 	"\x04mail\x18\f \x03(\v2\x0f.fairshare.MailR\x04mail\x12)\n" +
 	"\x06others\x18\r \x01(\v2\x11.fairshare.TotalsR\x06others\x12\x14\n" +
-	"\x05short\x18\x0e \x01(\bR\x05short\"F\n" +
+	"\x05short\x18\x0e \x01(\bR\x05short\x12\x18\n" +
+	"\asettled\x18\x0f \x01(\x03R\asettled\"F\n" +
 	"\x04Mail\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x05R\x04from\x12*\n" +
 	"\abatches\x18\x02 \x03(\v2\x10.fairshare.BatchR\abatches\"\xa4\x02\n" +

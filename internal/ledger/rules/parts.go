@@ -7,6 +7,8 @@ package rules
 // Users, the catalog and sealing see only the root's head, which has the sums of what the root has adopted.
 
 import (
+	"encoding/binary"
+
 	"cmp"
 	"slices"
 
@@ -29,9 +31,13 @@ func (a *Admission) enterInParts(s Submission, record *wire.CrawlRecord, root *w
 	if err := a.enter(s.ID, record, root); err != nil {
 		return err
 	}
+	var secret []byte
+	for parts > 0 && len(secret) < 16 {
+		secret = binary.LittleEndian.AppendUint64(secret, a.t.env.Random.Uint64())
+	}
 	for i := range parts {
 		part := string(wire.PartID(s.ID, i+1))
-		buckets := &wire.Buckets{First: int32(i * wire.AllBuckets / parts), End: int32((i + 1) * wire.AllBuckets / parts)}
+		buckets := &wire.Buckets{First: int32(i * wire.AllBuckets / parts), End: int32((i + 1) * wire.AllBuckets / parts), Secret: secret}
 		a.t.put(keyHead+part, &wire.Head{Partition: part, Token: token, Position: &wire.Position{}, Buckets: buckets})
 	}
 	return nil

@@ -104,10 +104,13 @@ func (f *Frontier) queueAgain(e crawl.Entry, why Reason) {
 	}
 }
 
-// ReadAgain queues saved pages with the reason WiderScope, each under the best ranks that it has had.
+// ReadAgain queues saved pages with the reason WiderScope, each under the best ranks that it has had. It passes over those of other parts.
 func (f *Frontier) ReadAgain(pages ...crawl.Entry) {
 	f.locked(func() {
 		for _, page := range pages {
+			if !f.hasher.isOwn(f.cfg.Part, page.URL) {
+				continue
+			}
 			if f.spilled {
 				f.tellSieve(toReadAgain, page)
 				continue

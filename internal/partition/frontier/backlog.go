@@ -81,6 +81,10 @@ func (f *Frontier) sieveIsBehind() bool {
 // addToBacklog keeps a page's links for the sieve, except those that were added recently.
 func (f *Frontier) addToBacklog(kind linkKind, from *crawl.Entry, links crawl.Links) {
 	b := &f.backlog
+	part := f.cfg.Part
+	if part != nil && from.IsSeed() {
+		links = f.hasher.keepingWaysOut(part, links)
+	}
 	if f.lists.scoped() && len(links) <= blockBytes {
 		links = f.checkByHost(links)
 	}
@@ -123,6 +127,12 @@ func (f *Frontier) addToBacklog(kind linkKind, from *crawl.Entry, links crawl.Li
 				continue
 			}
 		}
+		if part != nil {
+			if bucket := f.hasher.bucketOf(link.URL); !part.has(bucket) {
+				f.outbox.addLink(bucket, kind, from, link)
+				continue
+			}
+		}
 		if !b.awaited && f.window.waiting == 0 {
 			h := f.hosts[f.hasher.hostOf(link.URL)]
 			b.awaited = h == nil || h.untaken() <= h.taken
@@ -133,6 +143,7 @@ func (f *Frontier) addToBacklog(kind linkKind, from *crawl.Entry, links crawl.Li
 			endPage()
 		}
 	}
+	f.outbox.endRun(kind, from)
 	if kept > 0 {
 		endPage()
 	}

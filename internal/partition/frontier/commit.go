@@ -54,19 +54,21 @@ func (f *Frontier) dirty() bool {
 	d := &f.delta
 	return d.needCheckpoint && (f.spilled || f.young.end() > 0) ||
 		f.young.end() > d.firstURL || len(d.done)+len(d.hosts)+d.droppedBlocks > 0 ||
-		len(f.backlog.blocks) > d.keptBlocks || f.backlog.open.links > 0 || d.readSeeds || d.reviewBegun || d.refused.Count > 0 || len(d.deadEnds) > 0
+		len(f.backlog.blocks) > d.keptBlocks || f.backlog.open.links > 0 || d.readSeeds || d.reviewBegun || d.refused.Count > 0 || len(d.deadEnds) > 0 ||
+		f.outbox.bytes > 0
 }
 
 // A PendingCommit holds exactly the Seed, Add and Done calls that were made before it.
 type PendingCommit struct {
-	Checkpoint  bool     // it replaces all earlier commits; may be true even if none was asked for
-	Discovered  int64    // URLs ever admitted
-	Uncounted   bool     // links have yet to be sieved, and wait for no seeds
-	SeedsRead   int64    // the number of the next seed to read from the lists
-	Refused     Refused  // since the last commit
-	DeadEnds    []string // the seeds that have no other links
-	LeftOutside bool     // there have been such links, if only among those of AddAgain or those taken as embeds
-	Widened     bool     // since then, a seed has added to the scope that the frontier keeps
+	Checkpoint  bool           // it replaces all earlier commits; may be true even if none was asked for
+	Discovered  int64          // URLs ever admitted
+	Uncounted   bool           // links have yet to be sieved, and wait for no seeds
+	SeedsRead   int64          // the number of the next seed to read from the lists
+	Refused     Refused        // since the last commit
+	DeadEnds    []string       // the seeds that have no other links
+	LeftOutside bool           // there have been such links, if only among those of AddAgain or those taken as embeds
+	Widened     bool           // since then, a seed has added to the scope that the frontier keeps
+	Parcels     []*wire.Parcel // for other parts. The caller must commit them with it
 	Stored
 
 	f   *Frontier
@@ -131,6 +133,7 @@ func (f *Frontier) BeginCommit(checkpoint bool) *PendingCommit {
 		c.upload = &object{name: f.cfg.NewName(), named: true}
 	}
 	c.Checkpoint = checkpoint || f.delta.needCheckpoint || c.upload != nil
+	c.Parcels = f.outbox.take()
 	c.front, c.outside, c.kept = f.takeFront(c.Checkpoint), f.outside, f.young.outside.list
 	if c.Checkpoint {
 		c.trees, c.urls, c.sources = f.trees, slices.Clone(f.young.urls), slices.Clone(f.backlog.blocks)

@@ -33,6 +33,8 @@ type Config struct {
 	Retry crawl.Retry         // for the depths of seeds
 	Lists []*wire.SeedListRef // until SetLists
 
+	Part *Part // nil unless the crawl is divided. Its Scope must then be listed. See post.go
+
 	MindDepth    bool // until the method of that name
 	KeepsOutside bool // Widen is to bring back the links that were out of scope. Only New reads it, and only if the scope is listed
 }
@@ -149,6 +151,7 @@ type spill struct {
 	front   front
 	filed   filed
 	outside outside
+	outbox  outbox
 	targets []Target
 
 	background
@@ -212,7 +215,11 @@ func (y *young) bytes() int64 {
 
 // New returns an empty frontier.
 func New(cfg Config) *Frontier {
-	f := newFrontier(cfg, newKeying())
+	k := newKeying()
+	if cfg.Part != nil {
+		k.secret = cfg.Part.Secret
+	}
+	f := newFrontier(cfg, k)
 	f.delta.needCheckpoint, f.outside.keeps = true, cfg.KeepsOutside && f.lists.scoped()
 	f.afterChange()
 	return f
@@ -233,6 +240,9 @@ func (f *Frontier) Seed(entries []crawl.Entry) {
 	defer f.mu.Unlock()
 	defer f.spillForLists()
 	for _, e := range entries {
+		if !f.hasher.isOwn(f.cfg.Part, e.URL) {
+			continue
+		}
 		e.Depth += f.cfg.Retry.DepthOf(e.Seed)
 		f.addOwn(toFollow, e)
 		f.afterChange()
@@ -245,11 +255,11 @@ func (f *Frontier) Seed(entries []crawl.Entry) {
 func (f *Frontier) Add(from crawl.Entry, links crawl.Links) int64 {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	before := f.pending + int64(f.backlog.links)
+	before := f.pending + int64(f.backlog.links) + f.outbox.links
 	f.backlog.betterWays = 0
 	f.add(toFollow, from, links)
 	f.afterChange()
-	return f.pending + int64(f.backlog.links) - before - f.backlog.betterWays
+	return f.pending + int64(f.backlog.links) + f.outbox.links - before - f.backlog.betterWays
 }
 
 func (f *Frontier) add(kind linkKind, page crawl.Entry, links crawl.Links) {

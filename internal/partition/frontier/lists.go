@@ -89,14 +89,28 @@ func (f *Frontier) KeepScope() {
 // Widen adds one more seed to the scope that the frontier keeps, but not to its queue. See outside.go for the links that it has refused so far.
 func (f *Frontier) Widen(url string) {
 	f.locked(func() {
-		f.addScopeKey(&f.backlog, url, byRedirect, f.budget)
+		key := crawl.Entry{URL: f.cfg.Scope.SeedKey(url), Via: byRedirect}
+		if key.URL == "" {
+			return
+		}
+		if part := f.cfg.Part; part != nil {
+			bucket := f.hasher.bucketOfKey(key.URL)
+			if bucket == everyBucket || !part.has(bucket) {
+				f.outbox.add(bucket, scopeKey, &key, nil, 1, 0)
+			}
+			if !part.has(bucket) {
+				return
+			}
+		}
+		f.backlog.append(scopeKey, &key, nil, 1, f.budget)
 		f.siever.wake()
 	})
 }
 
-func (f *Frontier) addScopeKey(b *backlog, url, via string, limits budget) {
-	if key := f.cfg.Scope.SeedKey(url); key != "" {
-		b.append(scopeKey, &crawl.Entry{URL: key, Via: via}, nil, 1, limits)
+// addScopeKey adds that of a listed seed. Every part reads the lists, so it need not send any.
+func (s *sieve) addScopeKey(b *backlog, url string, limits budget) {
+	if key, part := s.cfg.Scope.SeedKey(url), s.cfg.Part; key != "" && (part == nil || part.has(s.hasher.bucketOfKey(key))) {
+		b.append(scopeKey, &crawl.Entry{URL: key}, nil, 1, limits)
 	}
 }
 
@@ -123,11 +137,11 @@ func (s *sieve) admitSeeds(j *job) error {
 				seed.Details = seed.Details.With(crawl.AddedAt, strconv.FormatInt(list.First, 10))
 			}
 			isSeed, widensScope := s.cfg.Retry.InList(seed.Seed)
-			if isSeed {
+			if isSeed && s.hasher.isOwn(s.cfg.Part, seed.URL) {
 				batch.append(toFollow, &seed, nil, 1, limits)
 			}
 			if widensScope {
-				s.addScopeKey(&batch, seed.URL, "", limits)
+				s.addScopeKey(&batch, seed.URL, limits)
 			}
 			if i%blockLinks == 0 {
 				j.pace()

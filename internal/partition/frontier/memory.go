@@ -71,7 +71,7 @@ func (f *Frontier) charge() (full bool) {
 func (f *Frontier) usedBytes() int64 {
 	used := f.young.bytes() + int64(len(f.hosts))*hostBytes + int64(f.window.hosts+f.window.inHand)*callerHostBytes
 	if f.spilled {
-		used += f.takenBytes + f.noteBytes
+		used += f.takenBytes + f.noteBytes + f.outbox.bytes
 		used += f.backlog.memoryBytes + int64(len(f.backlog.recent))*keyBytes + f.scratchBytes
 		used += f.filed.scratchBytes + f.filed.candidateBytes
 	}

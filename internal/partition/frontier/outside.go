@@ -6,6 +6,7 @@ package frontier
 //
 // The links are dropped once every seed has an outcome. That is only a guess that they are needless: a key that
 // comes later sets PendingCommit.Widened, as does any key of a list, and the caller then reads its saved pages again.
+// A part never drops them, and recalls them for the keys of lists too, since the pages that had those links may be other parts'.
 
 import (
 	"bytes"
@@ -128,10 +129,11 @@ func (s *sieve) keep(kept []keptLink, l link) []keptLink {
 
 // noteWidening needs the lock. It takes a key that has just entered the scope.
 func (s *sieve) noteWidening(seedKey *crawl.Entry) {
-	if seedKey.Via == byRedirect && s.outside.keeps {
-		s.queueRecall(crawl.Entry{URL: seedKey.URL})
-	} else {
+	switch {
+	case !s.outside.keeps, seedKey.Via != byRedirect && s.cfg.Part == nil:
 		s.delta.widened = true
+	case seedKey.Via == byRedirect, len(s.young.outside.list)+len(s.trees[outsideTree]) > 0:
+		s.queueRecall(crawl.Entry{URL: seedKey.URL})
 	}
 }
 
@@ -224,7 +226,7 @@ func (s *sieve) bringBack(r recalling) {
 
 // dropOutsideIfQuiet needs the lock, and follows a batch. The merger drops the tree, since it may be at work there.
 func (s *sieve) dropOutsideIfQuiet() {
-	if s.outside.keeps && s.outside.quiet && s.filed.links == 0 { // A seed may be among the filed links.
+	if s.outside.keeps && s.outside.quiet && s.cfg.Part == nil && s.filed.links == 0 { // A seed may be among the filed links.
 		s.outside.keeps, s.young.outside, s.delta.needCheckpoint = false, keptLinks{}, true
 		s.merger.wake()
 	}

@@ -43,8 +43,6 @@ func (o *openPage) endWait(isDropped bool) {
 	}
 }
 
-func settled(counts *wire.Position) int64 { return counts.GetSaved() + counts.GetFailed() }
-
 // Review returns the jobs that are due, each of which must end in Rendered. It gives the pages up if no renderer comes.
 func (q *Queue) Review(now time.Time) (calls []*wire.RenderJob) {
 	q.charge()
@@ -73,7 +71,7 @@ func (q *Queue) Review(now time.Time) (calls []*wire.RenderJob) {
 	q.openPages(now)
 	for _, o := range q.inTurn() {
 		if !o.running && (o.job != nil || q.hasRoomForJob()) && q.prepareJob(now, o) {
-			o.running, o.pausing, o.job.ArchiveBytes = true, false, q.committed.GetArchiveBytes()
+			o.running, o.pausing, o.job.ArchiveBytes = true, false, q.readableBytes
 			calls = append(calls, o.job)
 			o.endWait(false)
 		}
@@ -117,7 +115,7 @@ func (q *Queue) prepareJob(now time.Time, o *openPage) bool {
 		o.job.AdServers, o.job.WithoutAds, o.job.Lessons = servers, !getsAds, q.lessons.All()
 		o.needs, o.notBefore = q.crawl.Progress().Settled, now
 	}
-	uncommitted := settled(q.committed) < o.needs
+	uncommitted := q.readableURLs < o.needs
 	if uncommitted {
 		q.crawl.AwaitCommit()
 	}

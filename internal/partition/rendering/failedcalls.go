@@ -43,7 +43,7 @@ func (q *Queue) nextControl(now time.Time) *wire.RenderJob {
 		return nil
 	}
 	q.control = q.crawl.NewJob()
-	q.control.Terms, q.control.ArchiveBytes = nil, q.committed.GetArchiveBytes()
+	q.control.Terms, q.control.ArchiveBytes = nil, q.readableBytes
 	return q.control
 }
 

@@ -86,10 +86,11 @@ type Queue struct {
 	stored
 	spill spill
 	classes
-	open      []*openPage
-	putOff    []*wire.RenderPage // see putoff.go
-	committed *wire.Position
-	lessons   lessons.Book
+	open    []*openPage
+	putOff  []*wire.RenderPage // see putoff.go
+	lessons lessons.Book
+
+	readableBytes, readableURLs int64 // see Readable
 
 	account    *memory.Account
 	memory     *memory.Charge

@@ -28,8 +28,8 @@ func digest(url string) uint64 {
 }
 
 // Open returns the queue that a log holds.
-func Open(c Crawl, account *memory.Account, position *wire.Position, log []*wire.LogEntry) *Queue {
-	q := &Queue{crawl: c, account: account, memory: account.Charge(memory.State, 0), committed: position}
+func Open(c Crawl, account *memory.Account, log []*wire.LogEntry) *Queue {
+	q := &Queue{crawl: c, account: account, memory: account.Charge(memory.State, 0)}
 	q.stored = stored{pages: map[uint64]*wire.RenderPage{}, routes: map[uint64]bool{}, changes: &wire.Renders{}}
 	q.tried = map[uint64]bool{}
 	q.restoreClasses(log)
@@ -82,9 +82,11 @@ func (q *Queue) BeginCommit(checkpoint bool, newName func() string) *Commit {
 	return c
 }
 
-// Committed tells the queue of an accepted commit, and what renderers can read by now. It reports whether Review is due.
-func (q *Queue) Committed(c *Commit, position *wire.Position) (due bool) {
-	q.committed = position
+// Readable says how long the archive is that renderers can read by now, and how many of Progress.Settled it has.
+func (q *Queue) Readable(bytes, settled int64) { q.readableBytes, q.readableURLs = bytes, settled }
+
+// Committed tells the queue of an accepted commit. It reports whether Review is due.
+func (q *Queue) Committed(c *Commit) (due bool) {
 	q.takeBack(c)
 	return len(q.open)+len(c.reading) > 0
 }

@@ -81,11 +81,9 @@ type stalled struct {
 	among, settled int64 // the items that were queued, and Progress.Settled. The count begins anew if either changes
 }
 
-// Open returns the queue that a log describes, which is empty for a new crawl.
+// Open returns the queue that a log describes, which is empty for a new crawl. Readable must follow.
 func Open(f *frontier.Frontier, rules crawl.ScopeRules, position *wire.Position, log []*wire.LogEntry) *Queue {
-	q := &Queue{frontier: f, sweep: openSweep(rules, position, log)}
-	q.Committed(position)
-	return q
+	return &Queue{frontier: f, sweep: openSweep(rules, position, log)}
 }
 
 // queued counts the items that matter, in hand or not.

@@ -30,7 +30,8 @@ const (
 type sweep struct {
 	*wire.Sweep
 	changed    bool  // since the last commit
-	committing bool  // the commit that is under way has Widened
+	committing bool  // a commit that cannot be read yet has Widened
+	widenedIn  int64 // its sequence
 	outdated   int64 // see Outdate
 
 	began, restEnds time.Time
@@ -53,7 +54,7 @@ func openSweep(rules crawl.ScopeRules, position *wire.Position, log []*wire.LogE
 			s.Sweep, s.changed = proto.CloneOf(entry.Sweep), false
 		}
 	}
-	s.committing, s.Widened = s.Widened, false
+	s.committing, s.widenedIn, s.Widened = s.Widened, position.GetSequence(), false
 	return s
 }
 
@@ -145,22 +146,24 @@ func (q *Queue) Saved(e crawl.Entry, task int64, left LeftOut) {
 // Changed reports whether a commit would hold something.
 func (q *Queue) Changed() bool { return q.sweep.changed }
 
-// Take returns what a commit has to hold, or nil.
-func (q *Queue) Take(checkpoint bool) *wire.Sweep {
+// Take returns what the commit of that sequence has to hold, or nil.
+func (q *Queue) Take(sequence int64, checkpoint bool) *wire.Sweep {
 	s := &q.sweep
 	if !s.changed && !checkpoint {
 		return nil
 	}
 	taken := proto.CloneOf(s.Sweep)
-	s.committing, s.Widened = s.Widened, false
-	s.changed = false
+	if s.Widened {
+		s.committing, s.widenedIn, s.Widened = true, sequence, false
+	}
+	taken.Widened, s.changed = s.committing, false
 	return taken
 }
 
-// Committed tells the queue what can be read by now. A sweep must reach the end of the commit in which the scope widened.
-func (q *Queue) Committed(position *wire.Position) {
+// Readable tells the queue what can be read by now. A sweep must reach the end of the commit in which the scope widened.
+func (q *Queue) Readable(position *wire.Position) {
 	q.committed = position
-	if s := &q.sweep; s.committing {
+	if s := &q.sweep; s.committing && position.GetSequence() >= s.widenedIn {
 		s.NextUntil = position.GetArchiveBytes()
 		s.committing, s.changed = false, true
 	}

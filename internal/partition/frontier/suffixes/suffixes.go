@@ -76,3 +76,14 @@ func isAddress(host []byte) bool {
 	rest := bytes.TrimRight(host, "0123456789")
 	return len(rest) == 0 || rest[len(rest)-1] == '.' || rest[0] == '['
 }
+
+// HasDomainsUnder reports whether a host that ends in this name may be of another registered domain, as under gov.uk or amazonaws.com.
+func HasDomainsUnder(name []byte) bool {
+	if name = bytes.TrimSuffix(name, []byte(".")); isAddress(name) {
+		return false
+	}
+	all := rules()
+	_, endsRule := all[string(name)]
+	_, parent, hasParent := bytes.Cut(name, []byte("."))
+	return endsRule || !hasParent || all[string(parent)]&hasWildcard != 0
+}

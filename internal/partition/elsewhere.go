@@ -1,0 +1,59 @@
+package partition
+
+// This file answers the questions that are about the whole crawl, although the partition may have only some of its buckets.
+
+import (
+	"github.com/harborlight/fairshare/internal/partition/frontier"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// newElsewhere takes the other partitions for busy, until the root has said otherwise.
+func newElsewhere(a *wire.Assignment) elsewhere {
+	if a.Head.Buckets == nil {
+		return elsewhere{}
+	}
+	return elsewhere{buckets: a.Head.Buckets, others: &wire.Totals{Parts: int32(max(len(a.Parts)-1, 0)), Fetching: true, Working: true, Own: true}}
+}
+
+func (e *elsewhere) isDivided() bool { return e.buckets != nil }
+
+func (e *elsewhere) frontierPart() *frontier.Part {
+	if !e.isDivided() {
+		return nil
+	}
+	part := &frontier.Part{First: int(e.buckets.First), End: int(e.buckets.End)}
+	copy(part.Secret[:], e.buckets.Secret)
+	return part
+}
+
+// shareOf returns the partition's part of some room that all partitions draw on without asking the root.
+func (e *elsewhere) shareOf(room int64) int64 { return room / int64(e.others.GetParts()+1) }
+
+// expectedOf returns about how many of so many seeds are the partition's own.
+func (e *elsewhere) expectedOf(seeds int64) int64 {
+	if !e.isDivided() {
+		return seeds
+	}
+	return seeds * int64(e.buckets.End-e.buckets.First) / wire.AllBuckets
+}
+
+// hasMailOut reports whether the partition has found links that other partitions do not have yet.
+func (e *elsewhere) hasMailOut() bool {
+	if !e.isDivided() {
+		return false
+	}
+	bytes, _ := e.post.Unsent()
+	return bytes > 0 || e.mailIsOut
+}
+
+// othersWork reports whether another partition has a host that is not overdue, or is about to.
+func (e *elsewhere) othersWork() bool { return e.others.GetWorking() || e.hasMailOut() }
+
+// embedsElsewhere returns how many embeds wait in other partitions, or are on their way there. It may count some twice.
+func (e *elsewhere) embedsElsewhere() int64 {
+	if !e.isDivided() {
+		return 0
+	}
+	_, unsent := e.post.Unsent()
+	return e.others.GetEmbeds() + e.mailedEmbeds + unsent
+}

@@ -1,0 +1,96 @@
+package partition
+
+// This file keeps a divided crawl's mail from being lost or taken twice. A batch is committed with the pages that led to it, and is
+// repeated until its receivers have committed it too. Each receiver commits, with the links, the last batch that it has of each sender.
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	// maxReportedMailBytes are sent at a time, or else one batch.
+	maxReportedMailBytes = 4 << 20
+	// A partition stops fetching while its root or its receivers have left more than this unconfirmed.
+	maxUnconfirmedMailBytes = 24 << 20
+	maxUnadoptedSpans       = 20_000
+	parcelBytes             = 128 // of memory, beside its data
+)
+
+// A mailbox holds the batches that are not confirmed, oldest first. The last may be of a commit that is still on its way.
+type mailbox struct {
+	batches       []*wire.Batch // never changed, since reports share them
+	bytes, embeds int64
+}
+
+func measure(batch *wire.Batch) (bytes, embeds int64) {
+	for _, parcel := range batch.Parcels {
+		bytes, embeds = bytes+parcelBytes+int64(len(parcel.Data)), embeds+parcel.Embeds
+	}
+	return bytes, embeds
+}
+
+func (m *mailbox) add(batch *wire.Batch) {
+	bytes, embeds := measure(batch)
+	m.batches, m.bytes, m.embeds = append(m.batches, batch), m.bytes+bytes, m.embeds+embeds
+}
+
+// confirm forgets the batches up to a sequence.
+func (m *mailbox) confirm(sequence int64) {
+	m.batches = slices.DeleteFunc(m.batches, func(batch *wire.Batch) bool {
+		if batch.Sequence > sequence {
+			return false
+		}
+		bytes, embeds := measure(batch)
+		m.bytes, m.embeds = m.bytes-bytes, m.embeds-embeds
+		return true
+	})
+}
+
+// between returns as many of the batches after one sequence and up to another as a report takes, and the sequence up to which that is all.
+func (m *mailbox) between(after, last int64) (batches []*wire.Batch, through int64) {
+	room := int64(maxReportedMailBytes)
+	for _, batch := range m.batches {
+		if batch.Sequence <= after || batch.Sequence > last {
+			continue
+		}
+		bytes, _ := measure(batch)
+		if room -= bytes; room < 0 && batches != nil {
+			return batches, batches[len(batches)-1].Sequence
+		}
+		batches = append(batches, batch)
+	}
+	return batches, last
+}
+
+// takeMail gives the frontier the batches that it has not had. It leaves those that it has no room for, which come again.
+func (p *division) takeMail(all []*wire.Mail) {
+	if !p.run || p.handOver.leaving {
+		return
+	}
+	for _, mail := range all {
+		for _, batch := range mail.Batches {
+			if batch.Sequence <= p.state.Cursors[mail.From] {
+				continue
+			}
+			if p.frontier.Stats().Throttled != "" {
+				return
+			}
+			if err := p.post.Receive(batch.Parcels); err != nil {
+				p.err = fmt.Errorf("batch %d of part %d: %w: %w", batch.Sequence, mail.From, pack.ErrDamaged, err)
+				return
+			}
+			p.state.Cursors[mail.From] = batch.Sequence
+			p.changes.results++
+		}
+	}
+}
+
+// noteUnconfirmed must follow each change of the mailbox or the spans.
+func (p *division) noteUnconfirmed() {
+	p.mailIsOut, p.mailedEmbeds = len(p.mailbox.batches) > 0, p.mailbox.embeds
+	p.isAhead = p.mailbox.bytes > maxUnconfirmedMailBytes || len(p.spans) > maxUnadoptedSpans
+}

@@ -1,0 +1,183 @@
+package partition
+
+// This file is the dialogue between a partition of a divided crawl and the crawl's root, and what the partition stores for its sake.
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/partition/frontier"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// Report describes a divided crawl's partition to its root. The caller adds who is speaking, and must change nothing else.
+// It may be called until Free.
+func (p *Partition) Report(now time.Time) *wire.PartReport {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.division.report(now)
+}
+
+// Answered takes the root's answers, in their order.
+func (p *Partition) Answered(now time.Time, answer *wire.PartAnswer) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.division.hear(answer); p.departure.closed {
+		return
+	}
+	p.division.follow(now, answer)
+	p.departure.checkEnding(now)
+	p.cfg.Wake()
+}
+
+func (p *division) report(now time.Time) *wire.PartReport {
+	r := &wire.PartReport{FirstBucket: p.buckets.First, EndBucket: p.buckets.End, Taken: maps.Clone(p.state.Cursors), Status: p.status(now)}
+	if p.committed.GetSequence() == 0 {
+		return r
+	}
+	r.Position, r.State, r.Spans = p.committed, p.reported, slices.Clone(p.spans)
+	r.OutboxAfter = min(p.answer.GetMailHeld(), p.reported.LastBatch)
+	r.Outbox, r.OutboxThrough = p.mailbox.between(r.OutboxAfter, p.reported.LastBatch)
+	return r
+}
+
+func (p *division) status(now time.Time) *wire.PartStatus {
+	stats, q := p.frontier.Stats(), p.queue
+	// Others take it that the archive has all that a partition without work will bring.
+	isArchived := p.counts.Saved+p.counts.Failed == p.answer.GetAdoptedSettled()
+	unsentBytes, unsentEmbeds := p.post.Unsent()
+	mayGoOn := !isArchived || unsentBytes > 0 || !p.frontier.AllReported()
+	s := &wire.PartStatus{
+		Version: p.version, Conclusion: p.carryover.conclude(), Granted: p.grant.pages,
+		Fetching: mayGoOn || !stats.Exhausted,
+		Working:  mayGoOn || q.inPhase[working]+q.inPhase[resting] > 0 || q.window.unfinished() > 0,
+		Own:      stats.Unread || q.ownHosts > 0 || q.window.own() > 0,
+		Pending:  max(stats.Pending-int64(len(p.redirects.awaited)), 0),
+		Embeds:   q.reserve.waiting + p.frontier.UnreportedEmbeds() + unsentEmbeds,
+	}
+	if !*p.closed {
+		s.Wanted = max(-p.surplus(now), 0)
+		s.Done, s.Reason = p.isDone(stats)
+	}
+	return s
+}
+
+// isDone reports whether the root may finish the crawl at the partition's last commit. It asks for one more commit if only that is lacking.
+func (p *division) isDone(stats frontier.Stats) (done bool, reason string) {
+	ending, reason := p.departure.ending()
+	if ending != wire.Ending_FINISH || p.departure.hurrySieve(ending) {
+		return false, ""
+	}
+	isOnItsWay := !p.commits.began.IsZero()
+	sameCount := func(a, b *wire.Warning) bool { return a.Code == b.Code && a.Count == b.Count }
+	if !isOnItsWay && (p.chains.discovered(stats.Discovered) != p.committed.GetDiscovered() || !slices.EqualFunc(p.carryover.unfinished(), p.committed.GetUnfinished(), sameCount)) {
+		p.changes.results++
+	}
+	// At max_pages, the rest of a long list is not worth waiting for.
+	if p.departure.hasResults() || !stats.Unread && (stats.Dirty || isOnItsWay) {
+		p.cfg.RequestCommit()
+		return false, ""
+	}
+	return true, reason
+}
+
+// hear forgets what the root has confirmed.
+func (p *division) hear(a *wire.PartAnswer) {
+	before := p.answer
+	p.answer = &wire.PartAnswer{
+		AdoptedSequence: max(a.AdoptedSequence, before.GetAdoptedSequence()), AdoptedSettled: max(a.AdoptedSettled, before.GetAdoptedSettled()),
+		ArchiveBytes: max(a.ArchiveBytes, before.GetArchiveBytes()), MailHeld: a.MailHeld,
+	}
+	p.adoptedBytes, p.settled = max(p.adoptedBytes, a.AdoptedBytes), max(p.settled, a.Settled-a.AdoptedSettled)
+	p.spans = slices.DeleteFunc(p.spans, func(s *wire.Span) bool { return s.Start < p.adoptedBytes })
+	p.mailbox.confirm(a.ConfirmedBatch)
+	p.noteUnconfirmed()
+}
+
+// follow acts on an answer that has been heard.
+func (p *division) follow(now time.Time, a *wire.PartAnswer) {
+	p.others, p.isHeard = a.Others, true
+	p.allowance.hear(a.Others, a.Saved)
+	if began := now.Add(-time.Duration(a.RanMs) * time.Millisecond); began.Before(p.limits.began) {
+		p.limits.began = began // It has been without a holder for longer than the root.
+	}
+	if a.LimitVersion == p.state.LimitVersion && a.Granted > p.grant.pages {
+		p.grant.pages, p.redirects.due = a.Granted, true
+		p.applyGrant()
+	}
+	if a.Short {
+		p.returnSurplus(now)
+	}
+	before := p.changes.results
+	if p.takeMail(a.Mail); p.changes.results > before && p.queue.lent == 0 {
+		p.cfg.RequestCommit() // Its senders may be waiting for nothing else.
+	}
+
+	readable := &wire.Position{Sequence: p.answer.AdoptedSequence, ArchiveBytes: p.answer.ArchiveBytes, Saved: p.answer.AdoptedSettled}
+	p.rereads.Readable(readable)
+	p.renders.Readable(readable.ArchiveBytes, readable.Saved+p.settled)
+}
+
+// open must be called before Restore, if the crawl is divided. The spans are those that the log has.
+func (p *division) open(a *wire.Assignment, spans []*wire.Span) {
+	p.state, p.spans, p.adoptedBytes = &wire.PartState{LimitVersion: a.LimitVersion}, spans, a.Head.SealedBytes
+}
+
+func (p *division) Restore(_ time.Time, position *wire.Position, log []*wire.LogEntry) {
+	if !p.isDivided() {
+		return
+	}
+	limitVersion := p.state.LimitVersion
+	for _, entry := range log {
+		if entry.Part != nil {
+			p.reported, p.state = entry.Part, proto.CloneOf(entry.Part)
+		}
+		for _, batch := range entry.Outbox {
+			p.mailbox.add(batch)
+		}
+	}
+	if p.state.Cursors == nil {
+		p.state.Cursors = map[int32]int64{}
+	}
+	if p.reported == nil || p.state.LimitVersion != limitVersion { // The root grants nothing until it has seen this commit.
+		p.state.LimitVersion, p.state.SavedBefore, p.state.Returned = limitVersion, position.GetSaved(), 0
+		p.changes.results++
+		p.cfg.RequestCommit()
+	}
+	p.applyGrant()
+	p.noteUnconfirmed()
+}
+
+func (p *division) Take(c *PendingCommit) {
+	if !p.isDivided() {
+		return
+	}
+	if parcels := c.frontier.Parcels; len(parcels) > 0 {
+		batch := &wire.Batch{Sequence: p.committed.GetSequence() + 1, Parcels: parcels}
+		_, embeds := measure(batch)
+		p.queue.reserve.taken += embeds
+		p.state.LastBatch, c.outbox = batch.Sequence, []*wire.Batch{batch}
+		p.mailbox.add(batch)
+		p.noteUnconfirmed()
+	}
+	if c.part = proto.CloneOf(p.state); c.isCheckpoint() {
+		c.outbox = slices.Clone(p.mailbox.batches)
+	}
+	c.commit.LimitVersion, c.commit.SealedBytes = p.state.LimitVersion, p.adoptedBytes
+}
+
+func (p *division) Size() int64 { return p.mailbox.bytes + spanBytes*int64(len(p.spans)) }
+
+// Idle does not ask about mail that is committed. The root waits for that.
+func (p *division) Idle(frontier.Stats) bool { return true }
+
+// landed takes a commit that the ledger has accepted.
+func (p *division) landed(c *PendingCommit) {
+	if c.part != nil {
+		p.reported, p.spans = c.part, append(p.spans, c.added...)
+		p.noteUnconfirmed()
+	}
+}
