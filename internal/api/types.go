@@ -124,7 +124,7 @@ type CrawlPage struct {
 
 // Partition says who holds a crawl's frontier.
 type Partition struct {
-	ID     string  `json:"id"`
+	ID     string  `json:"id" doc:"The crawl's own id, or that with a dot and the number of a part."`
 	Worker *string `json:"worker" doc:"Null while nobody holds it."`
 	Token  int64   `json:"token" doc:"The fencing token: larger for each new holder."`
 }

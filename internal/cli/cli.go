@@ -104,7 +104,7 @@ func newRoot() *cobra.Command {
 		}
 		root.AddCommand(commands...)
 	}
-	group("Crawls:", crawlCommand(), listCommand(), statusCommand(), addSeedsCommand(), setCommand(), downloadCommand(), shareCommand(), reportCommand(), pywbCommand(),
+	group("Crawls:", crawlCommand(), listCommand(), statusCommand(), partitionsCommand(), addSeedsCommand(), setCommand(), downloadCommand(), shareCommand(), reportCommand(), pywbCommand(),
 		suspendCommand(), resumeCommand(), cancelCommand(), retryCommand(), verifyCommand(), deleteCommand(), watchCommand(), scheduleCommand(), webhookCommand(), tokenCommand())
 	group("Collections:", collectionCommand(), searchCommand(), saveCommand(), importCommand(), blockCommand(), releaseCommand())
 	group("Running a cluster:", demoCommand(), upCommand(),

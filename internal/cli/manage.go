@@ -86,6 +86,18 @@ func statusCommand() *cobra.Command {
 	}, showCrawl)
 }
 
+func partitionsCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "partitions ID", Short: "Show which worker holds a crawl, and each part of a divided one", Args: cobra.ExactArgs(1)}
+	return withCall(cmd, func(ctx context.Context, c *client.Client, args []string) (api.PartitionList, error) {
+		return c.Partitions(ctx, args[0])
+	}, func(w io.Writer, list api.PartitionList) {
+		row(w, "PARTITION", "WORKER", "TOKEN")
+		for _, p := range list.Partitions {
+			row(w, p.ID, *cmp.Or(p.Worker, new("none")), p.Token)
+		}
+	})
+}
+
 func showCrawl(w io.Writer, c api.Crawl) {
 	row(w, "crawl", c.ID)
 	if c.Name != "" {

@@ -241,7 +241,7 @@ func (g *Gate) awaitsBackup(c *claim) bool {
 	return s != nil && c.limits.delay > maxDoubtedRest && g.notBackedUp[s.lease]
 }
 
-// A group is one crawl's claims on one host. The crawl has several around a hand-over, or if it spells the host in two ways.
+// A group is one crawl's claims on one host. The crawl has several around a hand-over, from several of its parts, or if it spells the host in two ways.
 type group struct{ claims []*claim }
 
 type groupKey struct {
@@ -284,7 +284,7 @@ func (g *Gate) afterLoss(c *claim) instant {
 		return 0
 	}
 	end := max(g.lastLoss, c.table.frozenUntil)
-	if l, ok := g.losses[c.table.crawl]; ok && l.delay < c.limits.delay {
+	if l, ok := g.losses[c.table.partition]; ok && l.delay < c.limits.delay {
 		end = max(end, l.at)
 	}
 	return end + c.limits.delay

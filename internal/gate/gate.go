@@ -21,7 +21,7 @@ type Gate struct {
 	// or zero if it has no such limit.
 	Tenant func(crawl string) (name string, maxConnections int)
 	// FrozenUntil returns until when a crawl's last holder may have had requests open beyond its lease, or zero.
-	FrozenUntil func(crawl string) time.Time
+	FrozenUntil func(partition string) time.Time
 	// Barriers bound provisional grants. Without them there are none.
 	Barriers Barriers
 
@@ -92,13 +92,14 @@ type sentOrder struct {
 
 // A remoteTable is the gate's view of a Table on a worker.
 type remoteTable struct {
-	session *session // nil once the lease has ended
-	id      int64
-	crawl   string
-	owner   *wire.Owner // nil for the operator
-	token   int64
-	claims  map[string]*claim
-	expiry  place[remoteTable]
+	session   *session // nil once the lease has ended
+	id        int64
+	crawl     string // The parts of a divided crawl are all that crawl here, so they share its connections and its turns.
+	partition string
+	owner     *wire.Owner // nil for the operator
+	token     int64
+	claims    map[string]*claim
+	expiry    place[remoteTable]
 
 	ignoresRobots bool
 	starting      bool    // see Table.Start
@@ -188,7 +189,7 @@ func (g *Gate) Leave(now time.Time, lease string) {
 		over := g.now
 		for _, c := range t.sorted() {
 			g.assumeWorst(c)
-			g.losses[t.crawl] = loss{g.now, c.limits.delay}
+			g.losses[t.partition] = loss{g.now, c.limits.delay}
 			over = max(over, c.ends.latest()+c.limits.delay)
 		}
 		g.lostTables.put(&t.expiry, over)
@@ -353,9 +354,9 @@ func (g *Gate) unpark(s *session) {
 func (g *Gate) hear(s *session, section *wire.GateTable) {
 	t := s.tables[section.Id]
 	if t == nil {
-		t = &remoteTable{session: s, id: section.Id, crawl: section.Crawl, token: section.Token, claims: map[string]*claim{}}
+		t = &remoteTable{session: s, id: section.Id, crawl: wire.PartitionID(section.Crawl).Crawl(), partition: section.Crawl, token: section.Token, claims: map[string]*claim{}}
 		t.expiry.owner = t
-		if until := g.FrozenUntil(t.crawl); !until.IsZero() {
+		if until := g.FrozenUntil(t.partition); !until.IsZero() {
 			t.frozenUntil = g.clock.instant(until)
 		}
 		s.tables[t.id] = t

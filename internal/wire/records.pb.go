@@ -367,6 +367,7 @@ type SeedListRecord struct {
 	First         string                 `protobuf:"bytes,5,opt,name=first,proto3" json:"first,omitempty"`                          // seed
 	CreatedBy     string                 `protobuf:"bytes,6,opt,name=created_by,json=createdBy,proto3" json:"created_by,omitempty"` // the name of the token that uploaded it
 	Distinct      int64                  `protobuf:"varint,7,opt,name=distinct,proto3" json:"distinct,omitempty"`                   // it has at least so many different URLs; zero before format 10
+	Domains       int64                  `protobuf:"varint,270,opt,name=domains,proto3" json:"domains,omitempty"`                   // likewise, of registered domains; zero before format 14
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -446,6 +447,13 @@ func (x *SeedListRecord) GetCreatedBy() string {
 func (x *SeedListRecord) GetDistinct() int64 {
 	if x != nil {
 		return x.Distinct
+	}
+	return 0
+}
+
+func (x *SeedListRecord) GetDomains() int64 {
+	if x != nil {
+		return x.Domains
 	}
 	return 0
 }
@@ -2724,7 +2732,7 @@ const file_records_proto_rawDesc = "" +
 	"\x05death\x18\x03 \x01(\tR\x05death\x12!\n" +
 	"\fcells_killed\x18\x04 \x01(\x05R\vcellsKilled\"\x1b\n" +
 	"\x05Seeds\x12\x12\n" +
-	"\x04urls\x18\x01 \x03(\tR\x04urls\"\xbf\x01\n" +
+	"\x04urls\x18\x01 \x03(\tR\x04urls\"\xda\x01\n" +
 	"\x0eSeedListRecord\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x18\n" +
 	"\aexpires\x18\x02 \x01(\x03R\aexpires\x12\x14\n" +
@@ -2733,7 +2741,8 @@ const file_records_proto_rawDesc = "" +
 	"\x05first\x18\x05 \x01(\tR\x05first\x12\x1d\n" +
 	"\n" +
 	"created_by\x18\x06 \x01(\tR\tcreatedBy\x12\x1a\n" +
-	"\bdistinct\x18\a \x01(\x03R\bdistinct\"=\n" +
+	"\bdistinct\x18\a \x01(\x03R\bdistinct\x12\x19\n" +
+	"\adomains\x18\x8e\x02 \x01(\x03R\adomains\"=\n" +
 	"\rRequestRecord\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"\x96\x01\n" +

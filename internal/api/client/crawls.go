@@ -53,6 +53,11 @@ func (c *Client) Crawl(ctx context.Context, id string) (api.Crawl, error) {
 	return get[api.Crawl](ctx, c, crawlPath(id))
 }
 
+// Partitions says who holds a crawl, and each of its parts if it is divided.
+func (c *Client) Partitions(ctx context.Context, id string) (api.PartitionList, error) {
+	return get[api.PartitionList](ctx, c, crawlPath(id)+"/partitions")
+}
+
 // ListCrawls returns one page of crawls, newest first.
 func (c *Client) ListCrawls(ctx context.Context, q api.CrawlQuery) (api.CrawlPage, error) {
 	query := url.Values{"limit": {strconv.Itoa(q.Limit)}}

@@ -47,6 +47,27 @@ type Remains struct {
 	Settled []Key         // entries that it has looked up, and found in the collection
 }
 
+// Join adds the unsaved URLs of another part of the same crawl, as far as a backlog could have room for them. The receiver may be nil.
+func (r *Remains) Join(part *Remains) *Remains {
+	if r == nil {
+		return part
+	}
+	join := func(own, more []crawl.Entry) []crawl.Entry {
+		bytes := 0
+		for _, e := range own {
+			bytes += len(e.URL)
+		}
+		for ; len(more) > 0 && len(own) < MaxURLs && bytes < MaxBytes; more = more[1:] {
+			own, bytes = append(own, more[0]), bytes+len(more[0].URL)
+		}
+		r.Unread += int64(len(more))
+		return own
+	}
+	r.Queued, r.Aside, r.Settled = join(r.Queued, part.Queued), join(r.Aside, part.Aside), append(r.Settled, part.Settled...)
+	r.Unread += part.Unread
+	return r
+}
+
 // Merged is a backlog after a crawl.
 type Merged struct {
 	List     List

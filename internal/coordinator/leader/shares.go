@@ -64,8 +64,8 @@ func (s *shares) report(usage *wire.Usage) *wire.Grants {
 	defer s.mu.Unlock()
 	if w := s.workers[usage.Lease]; w != nil {
 		w.usage = usage
-		for crawl, ago := range usage.StartedAgo {
-			s.starts = append(s.starts, &rpc.Start{Crawl: crawl, Worker: w.record.Lease.Name, At: time.Now().UnixNano() - ago})
+		for partition, ago := range usage.StartedAgo {
+			s.starts = append(s.starts, &rpc.Start{Crawl: wire.PartitionID(partition).Crawl(), Worker: w.record.Lease.Name, At: time.Now().UnixNano() - ago})
 		}
 	}
 	s.planner.Report(time.Now(), usage)
@@ -105,11 +105,9 @@ func (s *shares) standings() *rpc.StandingsReply {
 		if w.usage.GetStoreFull() {
 			reply.StoreFull[lease] = true
 		}
-		for _, demand := range w.usage.GetDemands() {
-			if st, ok := s.planner.Standing(demand.Crawl); ok {
-				reply.Crawls[demand.Crawl] = &rpc.Standing{Demand: st.Demand, Share: st.Share, InUse: st.InUse, Limit: string(st.Limit), WaitingFor: demand.WaitingFor}
-			}
-		}
+	}
+	for id, st := range s.planner.Standings() {
+		reply.Crawls[id] = &rpc.Standing{Demand: st.Demand, Share: st.Share, InUse: st.InUse, Limit: string(st.Limit), WaitingFor: st.WaitingFor}
 	}
 	return reply
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/partition"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -190,11 +191,27 @@ func (k *backlogKeeper) read(ctx context.Context, ref *wire.Ref) (backlogs.List,
 	return backlogs.Read(ctx, k.cfg.Store, ref)
 }
 
+// readRemains joins what the frontiers of a crawl's partitions have left.
+func (k *backlogKeeper) readRemains(ctx context.Context, c ledger.Crawl) (*backlogs.Remains, error) {
+	var all *backlogs.Remains
+	for _, position := range ledger.Ask(k.cfg.Ledger, (*rules.Crawls).Frontiers, c) {
+		remains, err := partition.ReadRemains(ctx, k.cfg.Store, &c.Spec, position)
+		if err != nil {
+			return nil, err
+		}
+		all = all.Join(remains)
+	}
+	if all == nil { // None of its parts has committed.
+		return nil, pack.ErrDamaged
+	}
+	return all, nil
+}
+
 // add returns a backlog after one more crawl.
 func (k *backlogKeeper) add(ctx context.Context, list backlogs.List, c ledger.Crawl) (backlogs.Merged, error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout+time.Duration(c.Head.Position.Saved)*time.Millisecond)
 	defer cancel()
-	remains, err := partition.ReadRemains(ctx, k.cfg.Store, &c.Spec, c.Head.Position)
+	remains, err := k.readRemains(ctx, c)
 	if err != nil {
 		return backlogs.Merged{}, err
 	}

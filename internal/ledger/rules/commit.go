@@ -112,7 +112,7 @@ func (s *Workers) whyRejected(t *Tx, c *crawlState, commit *wire.Commit) string 
 		return "a count would fall"
 	case c.state() == crawl.Cancelled && !onlyCounts(from, to):
 		return "the crawl is cancelled"
-	case c.isPart() && to.Saved > from.GetSaved() && commit.LimitVersion != c.record.LimitVersion && !failpoint.On("void-grants"):
+	case c.isPart() && to.Saved > from.GetSaved() && commit.LimitVersion != c.record.LimitVersion:
 		return "its pages were granted before max_pages was lowered"
 	case maxPages != nil && to.Saved > max(*maxPages, from.GetSaved()) && !failpoint.On("unreserved-pages"):
 		return fmt.Sprintf("%d saved pages would pass max_pages, %d", to.Saved, *maxPages)

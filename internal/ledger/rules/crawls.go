@@ -209,8 +209,8 @@ func (s *Crawls) Edit(t *Tx, id, key string, edit func(*crawl.Spec) error) error
 	if err := checkBounds(spec, limits); err != nil {
 		return err
 	}
-	if c.isDivided() && !mayBeDivided(&spec) {
-		return fmt.Errorf("%w: the crawl is divided into parts, so it can neither sign in nor fetch only what is new", ErrConflict)
+	if err := c.checkParts(&spec); err != nil {
+		return err
 	}
 	if saved := s.lowerMaxPages(t, c, record, spec.Limits.MaxPages); spec.Limits.MaxPages != nil && *spec.Limits.MaxPages < saved {
 		return &BoundError{"limits.max_pages", fmt.Sprintf("%d pages are saved already", saved)}

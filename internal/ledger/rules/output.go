@@ -154,11 +154,7 @@ type Root struct {
 func (s *Storage) Roots() []Root {
 	roots := make([]Root, 0, len(s.crawls.logged))
 	for id, c := range s.crawls.logged {
-		var parts []*wire.Head
-		for _, part := range c.parts {
-			parts = append(parts, part.head)
-		}
-		roots = append(roots, Root{id, c.state(), c.head, c.record, s.files[id], s.generations.GetFloor(), parts, s.crawls.backup.hasCrawl(id)})
+		roots = append(roots, Root{id, c.state(), c.head, c.record, s.files[id], s.generations.GetFloor(), c.partHeads(), s.crawls.backup.hasCrawl(id)})
 	}
 	return roots
 }

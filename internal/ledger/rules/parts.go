@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -48,7 +49,47 @@ func (a *Admission) partsFor(s Submission) int {
 	if !mayBeDivided(&s.Spec) {
 		return 0
 	}
-	return min(a.config.Parts, MaxParts)
+	return min(a.config.Parts, MaxParts, *cmp.Or(s.Spec.Limits.MaxSlots, new(MaxParts)))
+}
+
+// checkParts refuses a change that a divided crawl could not follow.
+func (c *crawlState) checkParts(spec *crawl.Spec) error {
+	if slots := spec.Limits.MaxSlots; slots != nil && *slots < len(c.parts) {
+		return &BoundError{"limits.max_slots", fmt.Sprintf("the crawl is divided into %d parts, and each needs one", len(c.parts))}
+	} else if c.isDivided() && !mayBeDivided(spec) {
+		return fmt.Errorf("%w: the crawl is divided into parts, so it can neither sign in nor fetch only what is new", ErrConflict)
+	}
+	return nil
+}
+
+// specOfPartition gives each part an even share of max_slots, so that the limit holds although no holder knows of the others' requests.
+func (s *Crawls) specOfPartition(c *crawlState) crawl.Spec {
+	spec := s.boundSpec(c)
+	if slots := spec.Limits.MaxSlots; slots != nil && c.isPart() {
+		spec.Limits.MaxSlots = new((*slots + slices.Index(c.root.parts, c)) / len(c.root.parts))
+	}
+	return spec
+}
+
+// partHeads returns the latest heads of a crawl's parts.
+func (c *crawlState) partHeads() (heads []*wire.Head) {
+	for _, part := range c.parts {
+		heads = append(heads, part.head)
+	}
+	return heads
+}
+
+// Frontiers returns the latest positions of those of a crawl's partitions that have a frontier.
+func (s *Crawls) Frontiers(c Crawl) (positions []*wire.Position) {
+	if latest := s.byID[c.ID]; latest != nil && latest.isDivided() {
+		for _, part := range latest.parts {
+			if part.hasLog() {
+				positions = append(positions, part.head.Position)
+			}
+		}
+		return positions
+	}
+	return []*wire.Position{c.Head.Position}
 }
 
 func (c *crawlState) isPart() bool { return c.root != nil }

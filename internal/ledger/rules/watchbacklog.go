@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -65,7 +66,7 @@ func (s *Collections) BacklogLists() (lists []*wire.Ref) {
 
 // hasBacklog reports whether a crawl's unsaved URLs go into a backlog when it ends.
 func (s *Collections) hasBacklog(c *crawlState) bool {
-	return s.crawls.logged[c.id] != nil && c.record != nil && s.byID[c.record.Collection] != nil && !c.spec.IsImport()
+	return c.hasLog() && c.record != nil && s.byID[c.record.Collection] != nil && !c.spec.IsImport()
 }
 
 // lacksInBacklog reports whether that is yet to happen. The crawl's log must stay until then.
@@ -165,7 +166,9 @@ func (s *Collections) ChangeBacklog(t *Tx, c BacklogChange) {
 		}
 		head := copyHead(now.head)
 		// A run that began before the list was doubted has trusted it, and has not searched the runs before it.
-		if head.BacklogMark = markOf(c.Collection, c.After); c.Unlisted || now.record.Created < c.After.GetDoubtedAt() {
+		// A cancel leaves links in a divided crawl's mail, and pages that its root has not adopted. No frontier has those.
+		inTransit := now.isDivided() && now.state() == crawl.Cancelled
+		if head.BacklogMark = markOf(c.Collection, c.After); c.Unlisted || inTransit || now.record.Created < c.After.GetDoubtedAt() {
 			head.BacklogMark = noBacklog
 		}
 		if w := c.Overflows[ended.ID]; w != nil {

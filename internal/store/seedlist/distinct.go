@@ -4,24 +4,23 @@ import (
 	"slices"
 
 	"github.com/zeebo/xxh3"
-
-	"github.com/harborlight/fairshare/internal/crawl"
 )
 
-// A distinct has up to maxDigests, in 8 MiB. It takes no more once it knows of maxDistinct URLs.
+// A distinct has up to maxDigests, in 8 MiB. It takes no more once it knows of maxDistinct texts.
 const maxDistinct, maxDigests = 500_000, 1 << 20
 
-// A distinct counts the URLs that a frontier would make of some seeds. It never counts too many.
+// A distinct counts different texts. It never counts too many.
 type distinct struct {
 	digests []uint64
 	full    bool
 }
 
-func (d *distinct) add(seed string) {
+// add calls text only while it may count.
+func (d *distinct) add(text func() string) {
 	if d.full {
 		return
 	}
-	if d.digests = append(d.digests, xxh3.HashString(crawl.SeedEntry(seed, 0).URL)); len(d.digests) == maxDigests {
+	if d.digests = append(d.digests, xxh3.HashString(text())); len(d.digests) == maxDigests {
 		d.full = d.count() >= maxDistinct
 	}
 }

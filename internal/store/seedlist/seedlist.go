@@ -18,7 +18,9 @@ import (
 	"github.com/klauspost/compress/gzip"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/seedfile"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 )
@@ -36,6 +38,7 @@ func partName(id string, first int64) string { return fmt.Sprintf("%s%08d.gz", f
 type Summary struct {
 	Seeds    int64
 	Distinct int64 // it has at least so many different URLs
+	Domains  int64 // likewise, of registered domains
 	Bytes    int64 // in the store
 	First    string
 	Notes    []string // on how its text was read
@@ -49,10 +52,10 @@ func Write(ctx context.Context, objects store.Store, id string, text io.Reader, 
 	uploads, ctx := errgroup.WithContext(ctx)
 	uploads.SetLimit(partsAtOnce)
 	var (
-		list  Summary
-		part  []byte
-		first int64
-		urls  distinct
+		list          Summary
+		part          []byte
+		first         int64
+		urls, domains distinct
 	)
 	packer, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // the level is valid
 	endPart := func() {
@@ -85,7 +88,8 @@ func Write(ctx context.Context, objects store.Store, id string, text io.Reader, 
 		}
 		poller.Yield() // Millions of seeds keep a core busy for seconds.
 		list.Seeds++
-		urls.add(url)
+		urls.add(func() string { return crawl.SeedEntry(url, 0).URL })
+		domains.add(func() string { return crawl.RegisteredDomain(weburl.Host(url)) })
 		part = append(append(part, url...), '\n')
 		if len(part) >= partBytes {
 			endPart()
@@ -94,7 +98,7 @@ func Write(ctx context.Context, objects store.Store, id string, text io.Reader, 
 	if len(part) > 0 {
 		endPart()
 	}
-	list.Notes, list.Distinct = file.Notes(), urls.count()
+	list.Notes, list.Distinct, list.Domains = file.Notes(), urls.count(), domains.count()
 	return list, uploads.Wait()
 }
 

@@ -46,7 +46,7 @@ func (s *Service) addCrawlRoutes(r *httpapi.Router) {
 			"It is refused with 409 if there are no such URLs."}, s.retryCrawl)
 	httpapi.Add(r, httpapi.Route{ID: "list-partitions", Method: http.MethodGet, Path: "/v1/crawls/{id}/partitions", Access: httpapi.Reader,
 		Shows:   httpapi.ShowsTopic(rules.TopicCrawls),
-		Summary: "Show which worker holds a crawl, and under which fencing token"}, s.listPartitions)
+		Summary: "Show which worker holds a crawl, and under which fencing token. A divided crawl lists its root, and then its parts"}, s.listPartitions)
 }
 
 // Crawl returns one of the caller's crawls.

@@ -114,6 +114,7 @@ func (s *Service) storeSeedsOf(ctx context.Context, call *ledger.Call, tenant, u
 	stored, err := seedlist.Write(ctx, room, id, text, httpapi.CallTimeout, s.cfg.Poller)
 	record := &wire.SeedListRecord{
 		Tenant: tenant, CreatedBy: user, Expires: time.Now().Add(life).UnixNano(), Seeds: stored.Seeds, Bytes: stored.Bytes, First: stored.First, Distinct: stored.Distinct,
+		Domains: stored.Domains,
 	}
 	if err = blameText(stored.Seeds, err); err == nil {
 		err = s.cfg.Ledger.Update(ctx, call, func(state *rules.State, t *rules.Tx) error { return state.SeedLists.Complete(t, id, record) })

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -58,15 +59,37 @@ func (s *Service) previewExclusion(ctx context.Context, caller httpapi.Caller, i
 	if len(leases) == 0 {
 		return nil, fmt.Errorf("%w: no worker is live", httpapi.ErrUnavailable)
 	}
-	inspector := rpc.NewInspectorClient(s.cfg.Network.Conn(leases[rand.IntN(len(leases))].Lease.Address))
-	preview, err := inspector.Preview(ctx, &wire.PreviewRequest{Position: c.Head.Position, Pattern: in.Body.Pattern})
-	if status.Code(err) == codes.InvalidArgument {
+	frontiers, first := ledger.Ask(s.cfg.Ledger, (*rules.Crawls).Frontiers, c), rand.IntN(len(leases))
+	previews := make([]*wire.PreviewReply, len(frontiers))
+	calls, ctx := errgroup.WithContext(ctx)
+	for i, position := range frontiers {
+		calls.Go(func() (err error) {
+			inspector := rpc.NewInspectorClient(s.cfg.Network.Conn(leases[(first+i)%len(leases)].Lease.Address))
+			previews[i], err = inspector.Preview(ctx, &wire.PreviewRequest{Position: position, Pattern: in.Body.Pattern})
+			return err
+		})
+	}
+	if err = calls.Wait(); status.Code(err) == codes.InvalidArgument {
 		return nil, httpapi.Invalid("body.pattern", "%s", status.Convert(err).Message())
 	}
-	return httpapi.ReplyWith(api.ExclusionPreview{
-		Pending: preview.GetPending(), Examined: preview.GetExamined(), Examples: httpapi.OrEmpty(preview.GetExamples()),
-		Matching: preview.GetMatching(), AtLeast: preview.GetLeast(), AtMost: preview.GetMost(),
-	}, err)
+	return httpapi.ReplyWith(sumOfPreviews(previews), err)
+}
+
+// sumOfPreviews has as many examples as the part that has most, from all parts in turn.
+func sumOfPreviews(previews []*wire.PreviewReply) api.ExclusionPreview {
+	sum, most := api.ExclusionPreview{Examples: []string{}}, 0
+	for _, p := range previews {
+		sum.Pending, sum.Examined, most = sum.Pending+p.GetPending(), sum.Examined+p.GetExamined(), max(most, len(p.GetExamples()))
+		sum.Matching, sum.AtLeast, sum.AtMost = sum.Matching+p.GetMatching(), sum.AtLeast+p.GetLeast(), sum.AtMost+p.GetMost()
+	}
+	for i := range most {
+		for _, p := range previews {
+			if i < len(p.GetExamples()) && len(sum.Examples) < most {
+				sum.Examples = append(sum.Examples, p.Examples[i])
+			}
+		}
+	}
+	return sum
 }
 
 func (s *Service) promises(ctx context.Context, caller httpapi.Caller, query *api.PromisesQuery) (*httpapi.Reply[api.Promises], error) {
