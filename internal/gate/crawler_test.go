@@ -142,7 +142,7 @@ func (s *sim) addSite(name string, site site) {
 
 // add starts a crawl, on each worker in turn.
 func (s *sim) add(c simCrawl) *simCrawl {
-	c.name, c.arrived, c.fetched = fmt.Sprint("crawl", len(s.crawls)), s.now, map[string]int{}
+	c.name, c.arrived, c.fetched = cmp.Or(c.name, fmt.Sprint("crawl", len(s.crawls))), s.now, map[string]int{}
 	c.cuts, c.owed = map[string]int{}, map[string]int{}
 	if len(s.tenants) > 0 {
 		c.owner = &wire.Owner{Tenant: s.tenants[len(s.crawls)%len(s.tenants)], TotalWeight: 10}
