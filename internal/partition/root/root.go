@@ -179,6 +179,7 @@ func (r *Root) covers(of view) bool {
 // Answer returns the answer to a report, whether or not that was adopted.
 func (r *Root) Answer(report *wire.PartReport) *wire.PartAnswer {
 	answer := &wire.PartAnswer{Epoch: report.Epoch, ArchiveBytes: r.position.GetArchiveBytes(), Saved: r.position.GetSaved(), RanMs: r.position.GetRanMs()}
+	answer.Settled = r.position.GetSaved() + r.position.GetFailed()
 	p := r.find(numberOf(report))
 	if answer.Others = r.totalsBeside(p); p == nil {
 		return answer

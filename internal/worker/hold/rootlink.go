@@ -40,8 +40,8 @@ func (l *rootLink) keepReporting(p *partition.Partition) {
 	h := l.h
 	defer crash.Recover(h.Crashed)
 	for l.due.Raise(); l.due.Await(h.ctx, time.Now().Add(reportEvery)); {
-		if answer, err := l.send(h.ctx, any(p).(reporter).Report(time.Now())); err == nil {
-			any(p).(reporter).Answered(time.Now(), answer)
+		if answer, err := l.send(h.ctx, p.Report(time.Now())); err == nil {
+			p.Answered(time.Now(), answer)
 		} else if !l.failing.IsZero() && time.Since(l.failing) > timing.RootUnreachedFor && l.holder.Lease != h.cfg.Session.Lease() {
 			h.log.Warn("the part cannot reach its root, and moves to the root's worker", "error", err)
 			h.handOver(l.holder.Lease)
@@ -53,7 +53,7 @@ func (l *rootLink) keepReporting(p *partition.Partition) {
 // noteRelease keeps the report of the last commit of a crawl that is stopping, since no further holder will make it.
 func (l *rootLink) noteRelease(p *partition.Partition) {
 	if a, _ := l.h.orders(); !a.Run {
-		l.last = any(p).(reporter).Report(time.Now())
+		l.last = p.Report(time.Now())
 		l.last.Status.Released = true
 	}
 }
@@ -107,10 +107,4 @@ func (l *rootLink) findRoot(ctx context.Context) {
 		l.failing = time.Time{}
 	}
 	l.holder = holder
-}
-
-// A reporter is a partition that can be a part.
-type reporter interface {
-	Report(time.Time) *wire.PartReport
-	Answered(time.Time, *wire.PartAnswer)
 }
