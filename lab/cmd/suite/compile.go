@@ -15,7 +15,7 @@ import (
 )
 
 // simulatedPackages take much CPU, and their tests wait on a simulated clock or on none. Busy cores only make them slower.
-var simulatedPackages = regexp.MustCompile(`^internal/(coordinator/upkeep|faulttest|gate|ledger|ledger/backup|partition|partition/frontier|share)$`)
+var simulatedPackages = regexp.MustCompile(`^internal/(coordinator/upkeep|faulttest|gate|ledger|ledger/backup|partition|partition/frontier|partition/root/model|share)$`)
 
 // A testPackage is what `go list` says of a package.
 type testPackage struct {
