@@ -59,6 +59,7 @@ require github.com/mikelolasagasti/xz v1.0.1
 
 require (
 	github.com/andybalholm/cascadia v1.3.6
+	github.com/aymanbagabas/go-udiff v0.4.2
 	github.com/clipperhouse/uax29/v2 v2.7.0
 	github.com/klippa-app/go-pdfium v1.21.6
 	github.com/tetratelabs/wazero v1.12.0

@@ -25,6 +25,7 @@ type CollectionPatch struct {
 	Access      *string        `json:"access,omitzero" enum:"private,unlisted,public" nullable:"false" doc:"Default private. Anyone who has the link can read the others."`
 	Search      *string        `json:"search,omitzero" enum:"auto,always,off" nullable:"false" doc:"Whether the text of its pages is indexed. The default, auto, leaves out a crawl of over ten million URLs."`
 	Watch       *Watch         `json:"watch,omitzero" doc:"Which text of its pages counts as a change. It replaces all of these settings."`
+	WatchWas    *Watch         `json:"watch_was,omitzero" doc:"The watch as you read it. If it has changed since, a PATCH gets 409 and changes nothing."`
 	Metadata    crawl.Metadata `json:"metadata,omitzero" doc:"Dublin Core's elements, each a text or a list of texts. It replaces all of them."`
 	MetadataWas crawl.Metadata `json:"metadata_was,omitzero" doc:"The metadata as you read it. If it has changed since, a PATCH gets 409 and changes nothing."`
 }

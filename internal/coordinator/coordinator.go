@@ -127,6 +127,9 @@ func New(parts Parts) *Coordinator {
 		Address: parts.Address, Others: others, Network: parts.Network, Ledger: c.ledger, Store: uploads{parts.Store, c}, CheckStore: c.checkStore, HandOver: parts.HandOver,
 		MaxWidth: parts.MaxWidth, WarmRate: parts.WarmRate, Upkeep: parts.Upkeep, Fixity: parts.Fixity, Dialer: parts.Dialer, Log: parts.Log,
 		ForgetRenderers: parts.ForgetRenderers,
+		CountChanges: func(ctx context.Context, term *ledger.Term) error {
+			return c.server.Search.CountChanges(ctx, term, parts.Log)
+		},
 	})
 	c.observer = monitor.NewObserver(c.ledger, c.leader.Leads)
 	c.catalog = catalog.Catalog{Ledger: c.ledger, Cache: retired, Store: parts.Store}

@@ -69,7 +69,7 @@ func TestWebhooksOutlastAChangeOfTheClustersSecret(t *testing.T) {
 			running.Go(func() { _ = node.Run(ctx, client, func() bool { return true }) })
 			time.Sleep(time.Second)
 			if i == 0 {
-				hook := must(node.Server().Admin.CreateWebhook(ctx, library(), api.WebhookRequest{URL: "http://127.0.0.1/"}, ""))
+				hook := must(node.Server().Admin.CreateWebhook(ctx, library(), api.WebhookRequest{URL: "http://127.0.0.1/"}, "", ""))
 				verifier.Store(must(standardwebhooks.NewWebhook(hook.Secret)))
 			}
 			must(node.Server().Crawls.CreateCrawl(ctx, library(), spec, ""))

@@ -97,7 +97,7 @@ func (r *run) subscribe(hosts ...string) {
 		for _, host := range hosts {
 			_, err := insist(r.cluster, func(ctx context.Context, b *server.Server) (api.Webhook, error) {
 				defer b.Confirm(ctx)
-				return b.Admin.CreateWebhook(ctx, u.caller(), api.WebhookRequest{URL: "http://" + host}, host)
+				return b.Admin.CreateWebhook(ctx, u.caller(), api.WebhookRequest{URL: "http://" + host}, "", host)
 			})
 			check(err)
 		}

@@ -62,7 +62,7 @@ func (p Params) Request() (r Request, err error) {
 		return r, &ParamError{"q", err.Error()}
 	}
 	if r.site, err = keysOf(p.Site); err != nil {
-		return r, &ParamError{"site", "not a domain such as example.org, nor the start of a URL"}
+		return r, &ParamError{"site", notASite}
 	}
 	if r.from, _, err = periodOf(p.From); err != nil {
 		return r, &ParamError{"from", err.Error()}
@@ -99,6 +99,8 @@ func typeName(kind segment.Kind) string {
 	}
 	return "text"
 }
+
+const notASite = "not a domain such as example.org, nor the start of a URL"
 
 // keysOf returns the starts of the keys of a site's URLs.
 func keysOf(site string) ([]string, error) {

@@ -88,9 +88,8 @@ type Hit struct {
 // A source is a collection as one try at a search sees it.
 type source struct {
 	Collection
-	pay      words.Payer
-	segments []*wire.Segment
-	members  segment.Members
+	pay     words.Payer
+	members segment.Members
 
 	found     []candidate
 	unindexed []UnindexedCrawl
@@ -111,8 +110,13 @@ type candidate struct {
 
 // Search goes on without any segment that it finds damaged, whose crawls then count as unindexed.
 func (e Engine) Search(ctx context.Context, collections []Collection, r Request, pay words.Payer) (Results, error) {
+	return pastDamage(func(damaged string) (Results, error) { return e.try(ctx, collections, r, pay, damaged) })
+}
+
+// pastDamage repeats some work with the name of each segment that it finds damaged.
+func pastDamage[T any](work func(damaged string) (T, error)) (T, error) {
 	for try, damaged := 0, ""; ; try++ {
-		results, err := e.try(ctx, collections, r, pay, damaged)
+		results, err := work(damaged)
 		lost, ok := errors.AsType[*segment.Damaged](err)
 		if !ok || try == mostDamaged {
 			return results, err
@@ -156,18 +160,27 @@ func (e Engine) try(ctx context.Context, collections []Collection, r Request, pa
 	return results, reads.Wait()
 }
 
-// search finds the hits of one collection.
-func (e Engine) search(ctx context.Context, s *source, r Request, damaged string) (err error) {
+// partsOf returns the latest segments of a source, which are yet to be opened.
+func (e Engine) partsOf(ctx context.Context, s *source, damaged string) (parts []*part, err error) {
 	if s.members, err = s.Captures.Members(ctx); err != nil {
+		return nil, err
+	}
+	segments, err := s.Segments(ctx, damaged)
+	for _, one := range segments {
+		parts = append(parts, &part{Reader: segment.Reader{Segment: one, Tables: e.tables, Cache: e.cache}, of: s})
+	}
+	return parts, err
+}
+
+// search finds the hits of one collection.
+func (e Engine) search(ctx context.Context, s *source, r Request, damaged string) error {
+	parts, err := e.partsOf(ctx, s, damaged)
+	if err != nil {
 		return err
 	}
-	if s.segments, err = s.Segments(ctx, damaged); err != nil {
-		return err
-	}
-	parts, tables := make([]*part, len(s.segments)), make([]words.Table, len(s.segments))
-	for i, one := range s.segments {
-		parts[i] = &part{Reader: segment.Reader{Segment: one, Tables: e.tables, Cache: e.cache}, of: s}
-		tables[i] = parts[i].Words()
+	tables := make([]words.Table, len(parts))
+	for i, p := range parts {
+		tables[i] = p.Words()
 	}
 	var postings *words.Postings
 	reads, reading := errgroup.WithContext(ctx)
@@ -176,7 +189,7 @@ func (e Engine) search(ctx context.Context, s *source, r Request, damaged string
 		return err
 	})
 	reads.Go(func() error {
-		return eachPart(reading, parts, func(ctx context.Context, i int) error { return parts[i].open(ctx, r) })
+		return eachPart(reading, parts, func(ctx context.Context, i int) error { return parts[i].open(ctx, r.site) })
 	})
 	if err := reads.Wait(); err != nil {
 		return err
@@ -202,7 +215,7 @@ func eachPart(ctx context.Context, parts []*part, do func(ctx context.Context, i
 	return all.Wait()
 }
 
-func (p *part) open(ctx context.Context, r Request) (err error) {
+func (p *part) open(ctx context.Context, site []string) (err error) {
 	if p.portions, err = p.Portions(ctx); err != nil {
 		return err
 	}
@@ -212,7 +225,7 @@ func (p *part) open(ctx context.Context, r Request) (err error) {
 			return err
 		}
 	}
-	if p.site, err = p.spansOf(ctx, r.site); err != nil {
+	if p.site, err = p.spansOf(ctx, site); err != nil {
 		return err
 	}
 	if p.nearBlocks, err = p.spansNearBlocks(ctx); err != nil {
@@ -273,7 +286,7 @@ func (p *part) candidates(ctx context.Context, r Request, matches []words.Match)
 		cost += time.Duration(len(portions)) * sightingCost
 		if byBlocks(m.Doc) == words.Hidden {
 			continue
-		} else if byBlocks(m.Doc) == words.Doubtful || slices.ContainsFunc(portions, func(portion uint32) bool { return p.sights[portion] == words.Doubtful }) {
+		} else if p.mustAsk(m.Doc, byBlocks(m.Doc)) {
 			doubts.Go(func() error {
 				return p.eachShown(asking, m.Doc, math.MinInt64, func(shown *collection.Capture) bool { note(c, shown.Time.UnixMilli()); return true })
 			})

@@ -66,6 +66,16 @@ func (s spans) has(version int) bool {
 	return i < len(s) && s[i][0] <= version
 }
 
+func (s spans) all(yield func(version int) bool) {
+	for _, span := range s {
+		for version := span[0]; version < span[1]; version++ {
+			if !yield(version) {
+				return
+			}
+		}
+	}
+}
+
 // spansOf returns the versions whose keys have one of some starts. With nil it returns all.
 func (p *part) spansOf(ctx context.Context, starts []string) (spans, error) {
 	if starts == nil {
@@ -116,6 +126,12 @@ func (s *source) sightOf(p *wire.Portion) (words.Sight, error) {
 		return words.Doubtful, err
 	}
 	return words.Shown, nil
+}
+
+// mustAsk reports whether only eachShown can tell which captures of a version are shown, given what the blocks say of its URL.
+func (p *part) mustAsk(version int, byBlocks words.Sight) bool {
+	portions, _ := p.cards.Captures(version)
+	return byBlocks == words.Doubtful || byBlocks == words.Shown && slices.ContainsFunc(portions, func(portion uint32) bool { return p.sights[portion] == words.Doubtful })
 }
 
 // eachShown calls see with the captures of a version that the Viewer shows, from a time on, until it says that it has had enough.

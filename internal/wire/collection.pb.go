@@ -35,6 +35,7 @@ type CollectionRecord struct {
 	Backlog         *Backlog               `protobuf:"bytes,30,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	SignedInBacklog *Backlog               `protobuf:"bytes,31,opt,name=signed_in_backlog,json=signedInBacklog,proto3" json:"signed_in_backlog,omitempty"`
 	Search          string                 `protobuf:"bytes,40,opt,name=search,proto3" json:"search,omitempty"` // as in api.CollectionPatch. Empty means auto
+	Watch           []*WatchRule           `protobuf:"bytes,41,rep,name=watch,proto3" json:"watch,omitempty"`   // none, or the collection's own and then those of its sites
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -153,6 +154,74 @@ func (x *CollectionRecord) GetSearch() string {
 	return ""
 }
 
+func (x *CollectionRecord) GetWatch() []*WatchRule {
+	if x != nil {
+		return x.Watch
+	}
+	return nil
+}
+
+// WatchRule says which text of some pages counts as a change. See api.Watch.
+type WatchRule struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Within        string                 `protobuf:"bytes,2,opt,name=within,proto3" json:"within,omitempty"`
+	Ignore        []string               `protobuf:"bytes,3,rep,name=ignore,proto3" json:"ignore,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchRule) Reset() {
+	*x = WatchRule{}
+	mi := &file_collection_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchRule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchRule) ProtoMessage() {}
+
+func (x *WatchRule) ProtoReflect() protoreflect.Message {
+	mi := &file_collection_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchRule.ProtoReflect.Descriptor instead.
+func (*WatchRule) Descriptor() ([]byte, []int) {
+	return file_collection_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *WatchRule) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *WatchRule) GetWithin() string {
+	if x != nil {
+		return x.Within
+	}
+	return ""
+}
+
+func (x *WatchRule) GetIgnore() []string {
+	if x != nil {
+		return x.Ignore
+	}
+	return nil
+}
+
 // Backlog says where a list of unsaved URLs lies. See package archive/backlogs.
 type Backlog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -164,7 +233,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_collection_proto_msgTypes[1]
+	mi := &file_collection_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -176,7 +245,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[1]
+	mi := &file_collection_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -189,7 +258,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{1}
+	return file_collection_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Backlog) GetList() *Ref {
@@ -232,7 +301,7 @@ type BacklogEntry struct {
 
 func (x *BacklogEntry) Reset() {
 	*x = BacklogEntry{}
-	mi := &file_collection_proto_msgTypes[2]
+	mi := &file_collection_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -244,7 +313,7 @@ func (x *BacklogEntry) String() string {
 func (*BacklogEntry) ProtoMessage() {}
 
 func (x *BacklogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[2]
+	mi := &file_collection_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -257,7 +326,7 @@ func (x *BacklogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BacklogEntry.ProtoReflect.Descriptor instead.
 func (*BacklogEntry) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{2}
+	return file_collection_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BacklogEntry) GetUrl() string {
@@ -400,7 +469,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_collection_proto_msgTypes[3]
+	mi := &file_collection_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +481,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[3]
+	mi := &file_collection_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +494,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{3}
+	return file_collection_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Member) GetCrawl() string {
@@ -531,7 +600,7 @@ type ExternalSource struct {
 
 func (x *ExternalSource) Reset() {
 	*x = ExternalSource{}
-	mi := &file_collection_proto_msgTypes[4]
+	mi := &file_collection_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +612,7 @@ func (x *ExternalSource) String() string {
 func (*ExternalSource) ProtoMessage() {}
 
 func (x *ExternalSource) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[4]
+	mi := &file_collection_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +625,7 @@ func (x *ExternalSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExternalSource.ProtoReflect.Descriptor instead.
 func (*ExternalSource) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{4}
+	return file_collection_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ExternalSource) GetTenant() string {
@@ -641,7 +710,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_collection_proto_msgTypes[5]
+	mi := &file_collection_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +722,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[5]
+	mi := &file_collection_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +735,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{5}
+	return file_collection_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Membership) GetNow() *Member {
@@ -704,7 +773,7 @@ type MemberTotals struct {
 
 func (x *MemberTotals) Reset() {
 	*x = MemberTotals{}
-	mi := &file_collection_proto_msgTypes[6]
+	mi := &file_collection_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +785,7 @@ func (x *MemberTotals) String() string {
 func (*MemberTotals) ProtoMessage() {}
 
 func (x *MemberTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[6]
+	mi := &file_collection_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +798,7 @@ func (x *MemberTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberTotals.ProtoReflect.Descriptor instead.
 func (*MemberTotals) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{6}
+	return file_collection_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MemberTotals) GetCrawls() int64 {
@@ -786,7 +855,7 @@ type CollectionTable struct {
 
 func (x *CollectionTable) Reset() {
 	*x = CollectionTable{}
-	mi := &file_collection_proto_msgTypes[7]
+	mi := &file_collection_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +867,7 @@ func (x *CollectionTable) String() string {
 func (*CollectionTable) ProtoMessage() {}
 
 func (x *CollectionTable) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[7]
+	mi := &file_collection_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +880,7 @@ func (x *CollectionTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionTable.ProtoReflect.Descriptor instead.
 func (*CollectionTable) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{7}
+	return file_collection_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CollectionTable) GetName() string {
@@ -900,7 +969,7 @@ type CollectionManifest struct {
 
 func (x *CollectionManifest) Reset() {
 	*x = CollectionManifest{}
-	mi := &file_collection_proto_msgTypes[8]
+	mi := &file_collection_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +981,7 @@ func (x *CollectionManifest) String() string {
 func (*CollectionManifest) ProtoMessage() {}
 
 func (x *CollectionManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[8]
+	mi := &file_collection_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +994,7 @@ func (x *CollectionManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionManifest.ProtoReflect.Descriptor instead.
 func (*CollectionManifest) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{8}
+	return file_collection_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CollectionManifest) GetTables() []*CollectionTable {
@@ -983,7 +1052,7 @@ type CollectionRequest struct {
 
 func (x *CollectionRequest) Reset() {
 	*x = CollectionRequest{}
-	mi := &file_collection_proto_msgTypes[9]
+	mi := &file_collection_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1064,7 @@ func (x *CollectionRequest) String() string {
 func (*CollectionRequest) ProtoMessage() {}
 
 func (x *CollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[9]
+	mi := &file_collection_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1077,7 @@ func (x *CollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionRequest.ProtoReflect.Descriptor instead.
 func (*CollectionRequest) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{9}
+	return file_collection_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CollectionRequest) GetTenant() string {
@@ -1058,7 +1127,7 @@ type Label struct {
 
 func (x *Label) Reset() {
 	*x = Label{}
-	mi := &file_collection_proto_msgTypes[10]
+	mi := &file_collection_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1139,7 @@ func (x *Label) String() string {
 func (*Label) ProtoMessage() {}
 
 func (x *Label) ProtoReflect() protoreflect.Message {
-	mi := &file_collection_proto_msgTypes[10]
+	mi := &file_collection_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1152,7 @@ func (x *Label) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Label.ProtoReflect.Descriptor instead.
 func (*Label) Descriptor() ([]byte, []int) {
-	return file_collection_proto_rawDescGZIP(), []int{10}
+	return file_collection_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Label) GetTenant() string {
@@ -1112,7 +1181,7 @@ var File_collection_proto protoreflect.FileDescriptor
 const file_collection_proto_rawDesc = "" +
 	"\n" +
 	"\x10collection.proto\x12\tfairshare\x1a\n" +
-	"head.proto\"\x8e\x03\n" +
+	"head.proto\"\xba\x03\n" +
 	"\x10CollectionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x12\n" +
@@ -1125,7 +1194,12 @@ const file_collection_proto_rawDesc = "" +
 	"\x06before\x18\t \x01(\v2\x17.fairshare.MemberTotalsR\x06before\x12,\n" +
 	"\abacklog\x18\x1e \x01(\v2\x12.fairshare.BacklogR\abacklog\x12>\n" +
 	"\x11signed_in_backlog\x18\x1f \x01(\v2\x12.fairshare.BacklogR\x0fsignedInBacklog\x12\x16\n" +
-	"\x06search\x18( \x01(\tR\x06search\"L\n" +
+	"\x06search\x18( \x01(\tR\x06search\x12*\n" +
+	"\x05watch\x18) \x03(\v2\x14.fairshare.WatchRuleR\x05watch\"O\n" +
+	"\tWatchRule\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
+	"\x06within\x18\x02 \x01(\tR\x06within\x12\x16\n" +
+	"\x06ignore\x18\x03 \x03(\tR\x06ignore\"L\n" +
 	"\aBacklog\x12\"\n" +
 	"\x04list\x18\x01 \x01(\v2\x0e.fairshare.RefR\x04list\x12\x1d\n" +
 	"\n" +
@@ -1237,45 +1311,47 @@ func file_collection_proto_rawDescGZIP() []byte {
 	return file_collection_proto_rawDescData
 }
 
-var file_collection_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_collection_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_collection_proto_goTypes = []any{
 	(*CollectionRecord)(nil),   // 0: fairshare.CollectionRecord
-	(*Backlog)(nil),            // 1: fairshare.Backlog
-	(*BacklogEntry)(nil),       // 2: fairshare.BacklogEntry
-	(*Member)(nil),             // 3: fairshare.Member
-	(*ExternalSource)(nil),     // 4: fairshare.ExternalSource
-	(*Membership)(nil),         // 5: fairshare.Membership
-	(*MemberTotals)(nil),       // 6: fairshare.MemberTotals
-	(*CollectionTable)(nil),    // 7: fairshare.CollectionTable
-	(*CollectionManifest)(nil), // 8: fairshare.CollectionManifest
-	(*CollectionRequest)(nil),  // 9: fairshare.CollectionRequest
-	(*Label)(nil),              // 10: fairshare.Label
-	nil,                        // 11: fairshare.ExternalSource.MembersEntry
-	nil,                        // 12: fairshare.ExternalSource.LoansEntry
-	(*Ref)(nil),                // 13: fairshare.Ref
-	(*Need)(nil),               // 14: fairshare.Need
+	(*WatchRule)(nil),          // 1: fairshare.WatchRule
+	(*Backlog)(nil),            // 2: fairshare.Backlog
+	(*BacklogEntry)(nil),       // 3: fairshare.BacklogEntry
+	(*Member)(nil),             // 4: fairshare.Member
+	(*ExternalSource)(nil),     // 5: fairshare.ExternalSource
+	(*Membership)(nil),         // 6: fairshare.Membership
+	(*MemberTotals)(nil),       // 7: fairshare.MemberTotals
+	(*CollectionTable)(nil),    // 8: fairshare.CollectionTable
+	(*CollectionManifest)(nil), // 9: fairshare.CollectionManifest
+	(*CollectionRequest)(nil),  // 10: fairshare.CollectionRequest
+	(*Label)(nil),              // 11: fairshare.Label
+	nil,                        // 12: fairshare.ExternalSource.MembersEntry
+	nil,                        // 13: fairshare.ExternalSource.LoansEntry
+	(*Ref)(nil),                // 14: fairshare.Ref
+	(*Need)(nil),               // 15: fairshare.Need
 }
 var file_collection_proto_depIdxs = []int32{
-	6,  // 0: fairshare.CollectionRecord.before:type_name -> fairshare.MemberTotals
-	1,  // 1: fairshare.CollectionRecord.backlog:type_name -> fairshare.Backlog
-	1,  // 2: fairshare.CollectionRecord.signed_in_backlog:type_name -> fairshare.Backlog
-	13, // 3: fairshare.Backlog.list:type_name -> fairshare.Ref
-	11, // 4: fairshare.ExternalSource.members:type_name -> fairshare.ExternalSource.MembersEntry
-	12, // 5: fairshare.ExternalSource.loans:type_name -> fairshare.ExternalSource.LoansEntry
-	3,  // 6: fairshare.Membership.now:type_name -> fairshare.Member
-	3,  // 7: fairshare.Membership.indexed:type_name -> fairshare.Member
-	13, // 8: fairshare.CollectionTable.root:type_name -> fairshare.Ref
-	6,  // 9: fairshare.CollectionTable.totals:type_name -> fairshare.MemberTotals
-	7,  // 10: fairshare.CollectionManifest.tables:type_name -> fairshare.CollectionTable
-	5,  // 11: fairshare.CollectionManifest.memberships:type_name -> fairshare.Membership
-	13, // 12: fairshare.CollectionManifest.backlog:type_name -> fairshare.Ref
-	3,  // 13: fairshare.ExternalSource.MembersEntry.value:type_name -> fairshare.Member
-	14, // 14: fairshare.ExternalSource.LoansEntry.value:type_name -> fairshare.Need
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	7,  // 0: fairshare.CollectionRecord.before:type_name -> fairshare.MemberTotals
+	2,  // 1: fairshare.CollectionRecord.backlog:type_name -> fairshare.Backlog
+	2,  // 2: fairshare.CollectionRecord.signed_in_backlog:type_name -> fairshare.Backlog
+	1,  // 3: fairshare.CollectionRecord.watch:type_name -> fairshare.WatchRule
+	14, // 4: fairshare.Backlog.list:type_name -> fairshare.Ref
+	12, // 5: fairshare.ExternalSource.members:type_name -> fairshare.ExternalSource.MembersEntry
+	13, // 6: fairshare.ExternalSource.loans:type_name -> fairshare.ExternalSource.LoansEntry
+	4,  // 7: fairshare.Membership.now:type_name -> fairshare.Member
+	4,  // 8: fairshare.Membership.indexed:type_name -> fairshare.Member
+	14, // 9: fairshare.CollectionTable.root:type_name -> fairshare.Ref
+	7,  // 10: fairshare.CollectionTable.totals:type_name -> fairshare.MemberTotals
+	8,  // 11: fairshare.CollectionManifest.tables:type_name -> fairshare.CollectionTable
+	6,  // 12: fairshare.CollectionManifest.memberships:type_name -> fairshare.Membership
+	14, // 13: fairshare.CollectionManifest.backlog:type_name -> fairshare.Ref
+	4,  // 14: fairshare.ExternalSource.MembersEntry.value:type_name -> fairshare.Member
+	15, // 15: fairshare.ExternalSource.LoansEntry.value:type_name -> fairshare.Need
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_collection_proto_init() }
@@ -1290,7 +1366,7 @@ func file_collection_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_collection_proto_rawDesc), len(file_collection_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2357,9 +2357,10 @@ type Webhook struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Url           string                 `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
-	Events        []string               `protobuf:"bytes,3,rep,name=events,proto3" json:"events,omitempty"` // states, perhaps after "crawl."; none means all
+	Events        []string               `protobuf:"bytes,3,rep,name=events,proto3" json:"events,omitempty"` // states, perhaps after "crawl.", and page.changed; none means all states
 	Secret        string                 `protobuf:"bytes,4,opt,name=secret,proto3" json:"secret,omitempty"`
 	Created       int64                  `protobuf:"varint,5,opt,name=created,proto3" json:"created,omitempty"`
+	Api           string                 `protobuf:"bytes,6,opt,name=api,proto3" json:"api,omitempty"` // the scheme and host at which it was made, with which the links in its events begin
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2429,6 +2430,13 @@ func (x *Webhook) GetCreated() int64 {
 	return 0
 }
 
+func (x *Webhook) GetApi() string {
+	if x != nil {
+		return x.Api
+	}
+	return ""
+}
+
 // WebhookStatus is absent until something has gone wrong.
 type WebhookStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2484,15 +2492,19 @@ func (x *WebhookStatus) GetDropped() int64 {
 
 // Event is a change of a crawl's state that some webhooks have yet to receive.
 type Event struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Waiting       []string               `protobuf:"bytes,1,rep,name=waiting,proto3" json:"waiting,omitempty"` // those webhooks
-	Tenant        string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Crawl         string                 `protobuf:"bytes,3,opt,name=crawl,proto3" json:"crawl,omitempty"`
-	Version       int64                  `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"` // of the crawl's record
-	At            int64                  `protobuf:"varint,5,opt,name=at,proto3" json:"at,omitempty"`
-	State         string                 `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
-	Reason        string                 `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
-	Schedule      string                 `protobuf:"bytes,8,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Waiting  []string               `protobuf:"bytes,1,rep,name=waiting,proto3" json:"waiting,omitempty"` // those webhooks
+	Tenant   string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Crawl    string                 `protobuf:"bytes,3,opt,name=crawl,proto3" json:"crawl,omitempty"`
+	Version  int64                  `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"` // of the crawl's record
+	At       int64                  `protobuf:"varint,5,opt,name=at,proto3" json:"at,omitempty"`
+	State    string                 `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
+	Reason   string                 `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
+	Schedule string                 `protobuf:"bytes,8,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	// These are set if it says instead that the crawl has changed pages.
+	CollectionId  string `protobuf:"bytes,9,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	Collection    string `protobuf:"bytes,10,opt,name=collection,proto3" json:"collection,omitempty"` // its name
+	Pages         int64  `protobuf:"varint,11,opt,name=pages,proto3" json:"pages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2581,6 +2593,27 @@ func (x *Event) GetSchedule() string {
 		return x.Schedule
 	}
 	return ""
+}
+
+func (x *Event) GetCollectionId() string {
+	if x != nil {
+		return x.CollectionId
+	}
+	return ""
+}
+
+func (x *Event) GetCollection() string {
+	if x != nil {
+		return x.Collection
+	}
+	return ""
+}
+
+func (x *Event) GetPages() int64 {
+	if x != nil {
+		return x.Pages
+	}
+	return 0
 }
 
 // EventBatch stands for some Events of one webhook that lie in the store.
@@ -2918,16 +2951,17 @@ const file_records_proto_rawDesc = "" +
 	"\aoutcome\x18\x06 \x01(\tR\aoutcome\x12\x16\n" +
 	"\x06detail\x18\a \x01(\tR\x06detail\":\n" +
 	"\bWebhooks\x12.\n" +
-	"\bwebhooks\x18\x01 \x03(\v2\x12.fairshare.WebhookR\bwebhooks\"u\n" +
+	"\bwebhooks\x18\x01 \x03(\v2\x12.fairshare.WebhookR\bwebhooks\"\x87\x01\n" +
 	"\aWebhook\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x16\n" +
 	"\x06events\x18\x03 \x03(\tR\x06events\x12\x16\n" +
 	"\x06secret\x18\x04 \x01(\tR\x06secret\x12\x18\n" +
-	"\acreated\x18\x05 \x01(\x03R\acreated\"?\n" +
+	"\acreated\x18\x05 \x01(\x03R\acreated\x12\x10\n" +
+	"\x03api\x18\x06 \x01(\tR\x03api\"?\n" +
 	"\rWebhookStatus\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x18\n" +
-	"\adropped\x18\x02 \x01(\x03R\adropped\"\xc3\x01\n" +
+	"\adropped\x18\x02 \x01(\x03R\adropped\"\x9e\x02\n" +
 	"\x05Event\x12\x18\n" +
 	"\awaiting\x18\x01 \x03(\tR\awaiting\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
@@ -2936,7 +2970,13 @@ const file_records_proto_rawDesc = "" +
 	"\x02at\x18\x05 \x01(\x03R\x02at\x12\x14\n" +
 	"\x05state\x18\x06 \x01(\tR\x05state\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x12\x1a\n" +
-	"\bschedule\x18\b \x01(\tR\bschedule\"j\n" +
+	"\bschedule\x18\b \x01(\tR\bschedule\x12#\n" +
+	"\rcollection_id\x18\t \x01(\tR\fcollectionId\x12\x1e\n" +
+	"\n" +
+	"collection\x18\n" +
+	" \x01(\tR\n" +
+	"collection\x12\x14\n" +
+	"\x05pages\x18\v \x01(\x03R\x05pages\"j\n" +
 	"\n" +
 	"EventBatch\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12 \n" +

@@ -250,8 +250,9 @@ type PageVersion struct {
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"` // the start of a hash of all the rest
 	Url           string                 `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
 	Title         string                 `protobuf:"bytes,3,opt,name=title,proto3" json:"title,omitempty"`
-	Kind          uint32                 `protobuf:"varint,4,opt,name=kind,proto3" json:"kind,omitempty"`                        // a segment.Kind
-	TextHash      []byte                 `protobuf:"bytes,5,opt,name=text_hash,json=textHash,proto3" json:"text_hash,omitempty"` // the start of its text's SHA-256
+	Kind          uint32                 `protobuf:"varint,4,opt,name=kind,proto3" json:"kind,omitempty"`                                     // a segment.Kind
+	TextHash      []byte                 `protobuf:"bytes,5,opt,name=text_hash,json=textHash,proto3" json:"text_hash,omitempty"`              // the start of its text's SHA-256
+	BuiltBytes    *int64                 `protobuf:"varint,6,opt,name=built_bytes,json=builtBytes,proto3,oneof" json:"built_bytes,omitempty"` // how much of the end of its text scripts have added. Format 13 did not say
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -319,6 +320,13 @@ func (x *PageVersion) GetTextHash() []byte {
 		return x.TextHash
 	}
 	return nil
+}
+
+func (x *PageVersion) GetBuiltBytes() int64 {
+	if x != nil && x.BuiltBytes != nil {
+		return *x.BuiltBytes
+	}
+	return 0
 }
 
 // SearchJob asks a worker for a segment: of one portion, or of other segments.
@@ -645,13 +653,16 @@ const file_search_proto_rawDesc = "" +
 	"\x06unread\x18\xf1\x01 \x01(\x03R\x06unread\x12$\n" +
 	"\rbeside_damage\x18\xf2\x01 \x01(\bR\fbesideDamage\x12\x16\n" +
 	"\x06source\x18\a \x01(\tR\x06source\x12\x10\n" +
-	"\x03odd\x18\b \x01(\bR\x03odd\"v\n" +
+	"\x03odd\x18\b \x01(\bR\x03odd\"\xac\x01\n" +
 	"\vPageVersion\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x14\n" +
 	"\x05title\x18\x03 \x01(\tR\x05title\x12\x12\n" +
 	"\x04kind\x18\x04 \x01(\rR\x04kind\x12\x1b\n" +
-	"\ttext_hash\x18\x05 \x01(\fR\btextHash\"\xcb\x02\n" +
+	"\ttext_hash\x18\x05 \x01(\fR\btextHash\x12$\n" +
+	"\vbuilt_bytes\x18\x06 \x01(\x03H\x00R\n" +
+	"builtBytes\x88\x01\x01B\x0e\n" +
+	"\f_built_bytes\"\xcb\x02\n" +
 	"\tSearchJob\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x120\n" +
@@ -724,6 +735,7 @@ func file_search_proto_init() {
 	}
 	file_collection_proto_init()
 	file_head_proto_init()
+	file_search_proto_msgTypes[2].OneofWrappers = []any{}
 	file_search_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -70,6 +70,11 @@ func Holds(ctx context.Context, view *archive.View) (func(*index.Entry) bool, er
 	return crawlPart{Member: new(wire.Member), doubts: doubts}.holds, err
 }
 
+// Records returns a reader of the records that the collection's captures name.
+func (r *Reader) Records(ctx context.Context) *archive.Records {
+	return r.index.Records(ctx, r.archives)
+}
+
 // CaptureOf returns an entry of a member's archive as a lookup would.
 func CaptureOf(m *wire.Member, e index.Entry) Capture {
 	return Capture{Entry: e, Key: e.URLKey(), Crawl: m.Crawl, Finished: m.Finished, Secret: m.Secret, Deleted: m.Deleted}

@@ -206,10 +206,19 @@ func (c *courier) sendSome(ctx context.Context, client *http.Client, hook ledger
 	return n, nil
 }
 
-func (c *courier) send(ctx context.Context, client *http.Client, hook ledger.Webhook, e *wire.Event) error {
-	body, err := json.Marshal(api.Event{Type: "crawl." + e.State, Timestamp: time.Unix(0, e.At).UTC(), Data: api.EventData{
+func describe(hook ledger.Webhook, e *wire.Event) api.Event {
+	shown := api.Event{Type: "crawl." + e.State, Timestamp: time.Unix(0, e.At).UTC(), Data: api.EventData{
 		ID: e.Crawl, Tenant: e.Tenant, State: crawl.State(e.State), Reason: e.Reason, Schedule: e.Schedule, Sequence: e.Version,
-	}})
+	}}
+	if e.Pages > 0 {
+		shown.Type, shown.Data.Collection, shown.Data.Pages = rules.PageChanged, e.Collection, e.Pages
+		shown.Data.Link = hook.Api + "/v1/collections/" + e.Collection + "/changes?crawl=" + e.Crawl
+	}
+	return shown
+}
+
+func (c *courier) send(ctx context.Context, client *http.Client, hook ledger.Webhook, e *wire.Event) error {
+	body, err := json.Marshal(describe(hook, e))
 	if err != nil {
 		return err
 	}

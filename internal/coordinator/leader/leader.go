@@ -119,6 +119,9 @@ func (s *Service) lead(ctx context.Context) error {
 		relays = append(relays, rpc.NewCourierClient(s.cfg.Network.Conn(address)))
 	}
 	tasks.Go(func() error { return courier.Run(ctx, term, s.cfg.Dialer, s.cfg.Ledger.Cipher(), relays...) })
+	if s.cfg.CountChanges != nil {
+		tasks.Go(func() error { return s.cfg.CountChanges(ctx, term) })
+	}
 	tasks.Go(func() error { return l.noteRenderers(ctx, &s.forgetRenderers) })
 	tasks.Go(func() error { return s.shunLostStore(ctx, ownStore) })
 	tasks.Go(func() error { return s.yieldToRecovery(ctx) })

@@ -32,8 +32,10 @@ type Config struct {
 	CheckStore func(context.Context) error
 	// HandOver asks the coordinator at one of Others to lead. It may be nil.
 	HandOver func(ctx context.Context, address string)
-	MaxWidth int   // zero: gate.DefaultMaxWidth
-	WarmRate int64 // zero: DefaultWarmRate
+	// CountChanges makes the events about changed pages, until its context ends. It may be nil.
+	CountChanges func(context.Context, *ledger.Term) error
+	MaxWidth     int   // zero: gate.DefaultMaxWidth
+	WarmRate     int64 // zero: DefaultWarmRate
 
 	ForgetRenderers bool          // the cluster is to do without, until one announces itself
 	Dialer          *fetch.Dialer // to webhooks

@@ -14,16 +14,21 @@ import (
 type view int
 
 const (
-	front    view = iota // P/
-	lines                // P/cdx
-	hits                 // P/search
-	hitsPage             // P/find
-	dates                // P/*/URL, or P/2027*/URL
-	timeMap              // P/timemap/link/URL
-	timeGate             // P/URL
-	replayed             // P/TIMESTAMP/URL
-	asServed             // P/TIMESTAMPid_/URL
+	front      view = iota // P/
+	lines                  // P/cdx
+	hits                   // P/search
+	hitsPage               // P/find
+	changeList             // P/changes
+	diffData               // P/diff
+	dates                  // P/*/URL, or P/2027*/URL
+	timeMap                // P/timemap/link/URL
+	timeGate               // P/URL
+	replayed               // P/TIMESTAMP/URL
+	asServed               // P/TIMESTAMPid_/URL
 )
+
+// isData reports whether a view is for programs, and is made from the search index.
+func (v view) isData() bool { return v == hits || v == changeList || v == diffData }
 
 // A link is what follows a collection's public_url and a slash.
 type link struct {
@@ -55,6 +60,10 @@ func parseLink(text string) (l link, err error) {
 		return link{view: hits}, nil
 	case "find":
 		return link{view: hitsPage}, nil
+	case "changes":
+		return link{view: changeList}, nil
+	case "diff":
+		return link{view: diffData}, nil
 	case "cdx":
 		return link{view: lines}, nil
 	}

@@ -122,7 +122,7 @@ func (r *request) route() error {
 	}
 	tenant, name, rest := splitPath(target)
 	l, malformed := parseLink(rest)
-	r.wantsData = l.view == lines || l.view == hits
+	r.wantsData = l.view == lines || l.view.isData()
 	if err := r.account.enter(r.ctx, placesFor(l, r.URL)); err != nil {
 		wait.Sleep(r.ctx, time.Second) // A refusal is not paid for.
 		return err
@@ -188,6 +188,10 @@ func (r *request) serveView(ctx context.Context, l link) error {
 		return r.serveHits(ctx)
 	case hitsPage:
 		return r.showHits(ctx)
+	case changeList:
+		return r.serveChanges(ctx)
+	case diffData:
+		return r.serveDiff(ctx)
 	case dates:
 		return r.showDates(ctx, l)
 	case timeMap:

@@ -180,7 +180,7 @@ func (r *request) serveReplayLink(secret, rest string) error {
 	if err != nil || r.forViewer && l.view != asServed {
 		return errNoSuchPage
 	}
-	r.wantsData = r.wantsData || l.view == hits
+	r.wantsData = r.wantsData || l.view.isData()
 	return r.serveLink(l)
 }
 

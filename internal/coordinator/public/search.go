@@ -55,9 +55,7 @@ func ResultsOf(found search.Results, home func(search.Hit) string) api.SearchRes
 		results.Hits[i] = api.Hit{
 			URL: h.URL, Title: h.Title, Snippet: h.Snippet, Marks: append([][2]int{}, h.Marks...), Type: h.Type, First: h.First, Last: h.Last, Collection: h.In.Name, Tenant: h.In.Tenant,
 		}
-		if start := home(h); start != "" {
-			results.Hits[i].Link = start + "/" + h.ExactTimestamp() + "/" + inLink(h.ReplayURL())
-		}
+		results.Hits[i].Link = linkTo(home(h), &h.Capture)
 	}
 	return results
 }
@@ -66,23 +64,48 @@ func ResultsOf(found search.Results, home func(search.Hit) string) api.SearchRes
 func searchOf(asked url.Values) (search.Request, error) {
 	params := search.Params{
 		Words: asked.Get("q"), Site: asked.Get("site"), From: asked.Get("from"), To: asked.Get("to"),
-		Type: asked.Get("type"), Sort: asked.Get("sort"), Limit: api.DefaultHits, Cursor: asked.Get("cursor"),
+		Type: asked.Get("type"), Sort: asked.Get("sort"), Cursor: asked.Get("cursor"),
 	}
-	for name, values := range asked {
-		if !slices.Contains([]string{"q", "site", "from", "to", "type", "sort", "limit", "cursor"}, name) || len(values) > 1 || len(values[0]) > mostParameterBytes {
-			return search.Request{}, badRequest(fmt.Sprintf("A search does not take %.40s=%.40s.", name, values[len(values)-1]))
-		}
+	err := checkParameters(asked, "A search", "q", "site", "from", "to", "type", "sort", "limit", "cursor")
+	if err == nil {
+		params.Limit, err = checkedLimit(asked, api.DefaultHits, api.MostHits)
 	}
-	if asked.Get("limit") != "" {
-		if params.Limit, _ = strconv.Atoi(asked.Get("limit")); params.Limit < 1 || params.Limit > api.MostHits {
-			return search.Request{}, badRequest(fmt.Sprintf("The limit must be from 1 to %d.", api.MostHits))
-		}
+	if err != nil {
+		return search.Request{}, err
 	}
 	request, err := params.Request()
-	if wrong, ok := errors.AsType[*search.ParamError](err); ok {
-		err = badRequest(wrong.Error() + ".")
+	return request, refusal(err)
+}
+
+func checkParameters(asked url.Values, call string, names ...string) error {
+	for name, values := range asked {
+		if !slices.Contains(names, name) || len(values) > 1 || len(values[0]) > mostParameterBytes {
+			return badRequest(fmt.Sprintf("%s does not take %.40s=%.40s.", call, name, values[len(values)-1]))
+		}
 	}
-	return request, err
+	return nil
+}
+
+func checkedLimit(asked url.Values, usual, most int) (int, error) {
+	if asked.Get("limit") == "" {
+		return usual, nil
+	} else if limit, _ := strconv.Atoi(asked.Get("limit")); 1 <= limit && limit <= most {
+		return limit, nil
+	}
+	return 0, badRequest(fmt.Sprintf("The limit must be from 1 to %d.", most))
+}
+
+// refusal returns an error of package search as a reader is shown it.
+func refusal(err error) error {
+	if wrong, ok := errors.AsType[*search.ParamError](err); ok {
+		return badRequest(wrong.Error() + ".")
+	}
+	return err
+}
+
+// listed returns the collection with the captures that the request's lists would have.
+func (r *request) listed() search.Collection {
+	return r.searchable(r.collection, r.captures, search.Viewer{Shows: r.isListed, ShowsCrawl: r.exists, Blocks: r.blocks.forSearch})
 }
 
 // mostParameterBytes has room for the longest that the API takes.
@@ -94,8 +117,7 @@ func (r *request) search(ctx context.Context, home string) (api.SearchResults, e
 	if err != nil {
 		return api.SearchResults{}, err
 	}
-	c := r.searchable(r.collection, r.captures, search.Viewer{Shows: r.isListed, ShowsCrawl: r.exists, Blocks: r.blocks.forSearch})
-	found, err := r.engine.Search(ctx, []search.Collection{c}, request, r.account.pay)
+	found, err := r.engine.Search(ctx, []search.Collection{r.listed()}, request, r.account.pay)
 	if err != nil {
 		return api.SearchResults{}, err
 	}
@@ -107,7 +129,5 @@ func (r *request) serveHits(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.reply.Header().Set("Content-Type", "application/json")
-	r.reply.Header().Set("X-Content-Type-Options", "nosniff")
-	return json.NewEncoder(r.reply).Encode(results)
+	return json.NewEncoder(r.dataReply("application/json")).Encode(results)
 }

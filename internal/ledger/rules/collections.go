@@ -262,10 +262,15 @@ func (s *Collections) Edit(t *Tx, tenant, name, request string, edit func(*wire.
 	// A tenant that is full can still make a collection private.
 	if full := s.footprints.check(tenant); full == nil {
 		s.requests.noteRequest(t, request, tenant, CrawlIDPrefix(t.env.Now))
-	} else if len(record.Title)+len(record.Metadata) > len(old.Title)+len(old.Metadata) {
+	} else if writtenBytes(record) > writtenBytes(old) {
 		return full
 	}
 	return nil
+}
+
+// writtenBytes is the size of the texts that users have given a collection.
+func writtenBytes(c *wire.CollectionRecord) int {
+	return len(c.Title) + len(c.Metadata) + proto.Size(&wire.CollectionRecord{Watch: c.Watch})
 }
 
 // Delete leaves its crawls in no collection. It refuses while a schedule names it, since no run could be made.

@@ -18,39 +18,47 @@ import (
 // Webhooks has the tenants' webhooks, and the events that wait for them. An event is a change of a crawl's state.
 // It is written in the same transaction as that change, and stays until no webhook waits for it.
 type Webhooks struct {
-	byTenant map[string]*wire.Webhooks
-	byID     map[string]Webhook // without their status and their events
-	statuses map[string]*wire.WebhookStatus
-	events   map[string]*wire.Event     // by name, which sorts by time
-	waiting  sortedSets[string]         // the names of events, by webhook
-	owed     sortedSets[string]         // likewise, by tenant
-	ofCrawl  sortedSets[string]         // and by crawl
-	awaited  map[string]map[string]bool // the keys of waiting, by tenant
-	backlog  sortedSets[string]         // the first event of each batch, by webhook
-	batches  map[string]*wire.EventBatch
+	byTenant  map[string]*wire.Webhooks
+	byID      map[string]Webhook // without their status and their events
+	statuses  map[string]*wire.WebhookStatus
+	events    map[string]*wire.Event     // by name, which sorts by time
+	waiting   sortedSets[string]         // the names of events, by webhook
+	owed      sortedSets[string]         // likewise, by tenant
+	ofCrawl   sortedSets[string]         // and by crawl
+	awaited   map[string]map[string]bool // the keys of waiting, by tenant
+	backlog   sortedSets[string]         // the first event of each batch, by webhook
+	batches   map[string]*wire.EventBatch
+	uncounted map[string]*wire.Event // by crawl: see pagechanges.go
 
 	// What it needs.
 	footprints *footprints
 	requests   *Requests
 	accounts   *Accounts
-	crawls     interface{ StopIsShown(id string) bool }
-	queue      interface{ wake() }
+	crawls     interface {
+		StopIsShown(id string) bool
+		isOver(id string) bool
+	}
+	collections interface {
+		record(id string) *wire.CollectionRecord
+	}
+	queue interface{ wake() }
 }
 
 func (s *Webhooks) init(all *State) {
 	*s = Webhooks{
-		byTenant: map[string]*wire.Webhooks{},
-		byID:     map[string]Webhook{},
-		statuses: map[string]*wire.WebhookStatus{},
-		events:   map[string]*wire.Event{},
-		waiting:  sortedSets[string]{},
-		owed:     sortedSets[string]{},
-		ofCrawl:  sortedSets[string]{},
-		awaited:  map[string]map[string]bool{},
-		backlog:  sortedSets[string]{},
-		batches:  map[string]*wire.EventBatch{},
+		byTenant:  map[string]*wire.Webhooks{},
+		byID:      map[string]Webhook{},
+		statuses:  map[string]*wire.WebhookStatus{},
+		events:    map[string]*wire.Event{},
+		waiting:   sortedSets[string]{},
+		owed:      sortedSets[string]{},
+		ofCrawl:   sortedSets[string]{},
+		awaited:   map[string]map[string]bool{},
+		backlog:   sortedSets[string]{},
+		batches:   map[string]*wire.EventBatch{},
+		uncounted: map[string]*wire.Event{},
 
-		footprints: all.footprints, requests: all.Requests, accounts: all.Accounts, crawls: all.Crawls, queue: all.Queue,
+		footprints: all.footprints, requests: all.Requests, accounts: all.Accounts, crawls: all.Crawls, collections: all.Collections, queue: all.Queue,
 	}
 }
 
@@ -60,6 +68,7 @@ const (
 	keyWebhookStatus = "webhook-status/" // + webhook: wire.WebhookStatus
 	keyEvent         = "event/"          // + time, crawl and version: wire.Event
 	keyBacklog       = "backlog/"        // + webhook/the name of its first event: wire.EventBatch
+	keyUncounted     = "uncounted/"      // + crawl: wire.Event, without its pages
 )
 
 var webhookKinds = []kind{
@@ -79,6 +88,10 @@ var webhookKinds = []kind{
 	{
 		prefix: keyBacklog, value: message[wire.EventBatch],
 		apply: func(s *State, c *change) { s.Webhooks.setBatch(c.name, as[wire.EventBatch](c)) },
+	},
+	{
+		prefix: keyUncounted, value: message[wire.Event],
+		apply: func(s *State, c *change) { setOrDelete(s.Webhooks.uncounted, c.name, as[wire.Event](c)) },
 	},
 }
 
@@ -235,6 +248,7 @@ func (s *Webhooks) putEvent(t *Tx, id string, record *wire.CrawlRecord) {
 	if event.Waiting != nil {
 		t.put(keyEvent+eventName(event), event)
 	}
+	s.putUncounted(t, event, record.Collection)
 }
 
 func eventName(e *wire.Event) string {

@@ -94,28 +94,39 @@ func (r Reader) Cards(ctx context.Context) (*Cards, error) {
 		return c, nil
 	}
 	versions, captures := r.Segment.Versions, r.Segment.Captures
-	stretches := make([][]index.Row, (versions+cardsPerStretch-1)/cardsPerStretch)
-	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(parallelStretches)
-	for i := range stretches {
-		reads.Go(func() error {
-			from := int64(i) * cardsPerStretch
-			for row, err := range index.Each(r.rows(ctx, index.NumberKey(cardRows, from))) {
-				if err != nil || index.Number(row.Key) >= from+cardsPerStretch {
-					return err
-				}
-				stretches[i] = append(stretches[i], row)
-			}
-			return nil
-		})
-	}
-	if err := reads.Wait(); err != nil {
+	rows, err := r.allRows(ctx, cardRows)
+	if err != nil {
 		return nil, err
 	}
 	c := &Cards{make([]uint64, 0, versions), make([]Kind, 0, versions), make([]uint32, 0, versions), make([]uint32, 0, captures), make([]int64, 0, captures)}
-	for _, row := range slices.Concat(stretches...) {
+	for _, row := range rows {
 		c.addRow([]byte(row.Value))
 	}
 	r.Cache.Put(cardsKey(r.Name), c, CardBytes(versions, captures))
 	return c, nil
+}
+
+// allRows returns those of a kind whose keys are numbers below that of the versions.
+func (r Reader) allRows(ctx context.Context, kind string) ([]index.Row, error) {
+	stretches := make([][]index.Row, (r.Segment.Versions+cardsPerStretch-1)/cardsPerStretch)
+	err := r.inStretches(ctx, kind, func(stretch int, row index.Row) { stretches[stretch] = append(stretches[stretch], row) })
+	return slices.Concat(stretches...), err
+}
+
+// inStretches calls see with each such row, from a goroutine for each stretch.
+func (r Reader) inStretches(ctx context.Context, kind string, see func(stretch int, row index.Row)) error {
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(parallelStretches)
+	for from := int64(0); from < r.Segment.Versions; from += cardsPerStretch {
+		reads.Go(func() error {
+			for row, err := range index.Each(r.rows(ctx, index.NumberKey(kind, from))) {
+				if err != nil || index.Number(row.Key) >= from+cardsPerStretch {
+					return err
+				}
+				see(int(from/cardsPerStretch), row)
+			}
+			return nil
+		})
+	}
+	return reads.Wait()
 }

@@ -165,7 +165,7 @@ func (k *making) heldBytes() int64 {
 // So does any job for a PDF, which may take longer than a whole portion should.
 func (k *making) begin(ctx context.Context, pages *errgroup.Group, own *neighbours, e index.Entry, kind Kind) (err error) {
 	if kind == Gone || slices.Contains(k.job.Skip, e.Offset) {
-		if k.add(e, kind, "", "", ""); kind != Gone {
+		if k.add(e, kind, "", "", built.Text{}); kind != Gone {
 			k.unread.Add(1)
 		}
 		return nil
@@ -200,31 +200,14 @@ func (k *making) begin(ctx context.Context, pages *errgroup.Group, own *neighbou
 
 // readPage takes the page's own record, if that has been read.
 func (k *making) readPage(ctx context.Context, e index.Entry, kind Kind, record []byte) (err error) {
-	read := func(place index.Place) ([]byte, error) {
-		data := make([]byte, min(place.Length, RecordLimit(kind)))
-		return data, k.records.Read(data, place, 0)
-	}
-	var source string
-	var original []byte
-	if crawl := k.job.Portion.Crawl; e.Kind == index.KindRevisit {
-		found, exists, lookupErr := k.originals.Of(ctx, &collection.Capture{Entry: e, Key: e.URLKey(), Crawl: crawl})
-		if !exists {
-			k.lacksOriginals.Store(true)
-			return lookupErr
-		}
-		source = strings.Clone(found.Crawl)
-		record, err = read(found.Payload(found.Crawl))
-	} else {
-		if record == nil {
-			record, err = read(e.Place(crawl))
-		}
-		if err == nil && e.IsRevisit() {
-			original, err = read(e.Payload(crawl))
-		}
-	}
+	saved, err := Bodies{k.records, k.originals}.read(ctx, k.job.Portion.Crawl, &e, kind, record)
 	if err != nil {
 		return err
+	} else if saved.record == nil {
+		k.lacksOriginals.Store(true)
+		return nil
 	}
+	record, original, source := saved.record, saved.original, saved.source
 	added, err := k.records.Built(k.built[e.Offset])
 	if err != nil {
 		return err
@@ -237,7 +220,7 @@ func (k *making) readPage(ctx context.Context, e index.Entry, kind Kind, record 
 			e.Title = extract(record, nil, func(response io.Reader) string { return k.Title(e.URL, response) })
 		}
 		text := extract(record, original, func(response io.Reader) string { return k.Text(pausing{response, pause}) })
-		k.add(e, kind, built.Join(text, added.Lines), source, added.Sources)
+		k.add(e, kind, text, source, added)
 	})
 	return nil
 }
@@ -262,7 +245,7 @@ func (k *making) readApart(ctx context.Context, e index.Entry, kind Kind, record
 	if e.Title = cmp.Or(added.Title, e.Title); page.IsCut || kind == PDF && int64(max(len(record), len(original))) == RecordLimit(PDF) {
 		k.unread.Add(1)
 	}
-	k.Compute(func(func()) { k.add(e, kind, built.Join(text, added.Lines), source, added.Sources) })
+	k.Compute(func(func()) { k.add(e, kind, text, source, added) })
 	return nil
 }
 
@@ -299,14 +282,15 @@ func (p pausing) Read(data []byte) (int, error) {
 }
 
 // add notes a capture. The source is the crawl that has its original, if it is an imported revisit.
-func (k *making) add(e index.Entry, kind Kind, text, source string, builtFrom built.Sources) {
+func (k *making) add(e index.Entry, kind Kind, text, source string, added built.Text) {
+	text, builtFrom := built.Join(text, added.Lines), added.Sources
 	referent, _, _ := e.Referent()
 	isOdd := weburl.Userinfo(e.URL) != "" || source != "" && referent != e.URL
 	if kind == Gone {
 		e.Title = ""
 	}
 	textHash := sha256.Sum256([]byte(text))
-	v := &wire.PageVersion{Url: e.URL, Title: strings.ToValidUTF8(e.Title, "\uFFFD"), Kind: uint32(kind), TextHash: textHash[:hashBytes]}
+	v := &wire.PageVersion{Url: e.URL, Title: strings.ToValidUTF8(e.Title, "\uFFFD"), Kind: uint32(kind), TextHash: textHash[:hashBytes], BuiltBytes: new(int64(len(added.Lines)))}
 	hash := sha256.Sum256(fmt.Appendf(nil, "%q %q %d %x", e.ReplayURL(), v.Title, kind, v.TextHash))
 	v.Id = binary.BigEndian.Uint64(hash[:])
 	key := keyPrefix(&e) + string(hash[:hashBytes])

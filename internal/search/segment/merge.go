@@ -28,7 +28,7 @@ func (m Maker) merge(ctx context.Context, job *wire.SearchJob) (*wire.Segment, e
 	var inputs []*input
 	var held int64
 	for _, in := range job.Merge {
-		held += 2*CardBytes(in.Segment.Versions, in.Segment.Captures) + inputBytes
+		held += 2*CardBytes(in.Segment.Versions, in.Segment.Captures) + 2*pageBytes*in.Segment.Versions + inputBytes
 	}
 	m.Hold(held) // The leader bounds it.
 	for _, in := range job.Merge {

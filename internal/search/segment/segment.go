@@ -41,6 +41,7 @@ const (
 	textRows    = "F" // + the version's number
 	placeRows   = "G" // + a capture's crawl, offset and time. The value is the numbers of its portion and its version
 	sourceRows  = "H" // + the version's number, if scripts have added to its text. The value is its built.Sources
+	pageRows    = "I" // + the number of the first Page that it has: see pages.go
 )
 
 // numberedBytes is the length of an index.NumberKey.

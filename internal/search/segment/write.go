@@ -50,7 +50,7 @@ func (m Maker) Do(ctx context.Context, job *wire.SearchJob) (*wire.Segment, erro
 
 func (m Maker) briefly(work func()) { m.Compute(func(func()) { work() }) }
 
-// contents are the rows of a segment, apart from its cards. Each kind is read once, in the order of the fields.
+// contents are the rows of a segment, apart from its cards and pages. Each kind is read once, in the order of the fields.
 type contents struct {
 	portions                                         []*wire.Portion
 	keys, versions, captures, texts, places, sources index.Rows
@@ -62,9 +62,10 @@ func (m Maker) write(ctx context.Context, job *wire.SearchJob, c contents) (*wir
 	for number, portion := range c.portions {
 		portions = append(portions, index.Row{Key: index.NumberKey(portionRows, int64(number)), Value: encode(portion)})
 	}
-	cards := new(Cards)
+	cards, pages := new(Cards), Pages{}
 	versions := convert(c.versions, func(row index.Row) (index.Row, bool) {
 		v := decode[wire.PageVersion](row.Value)
+		pages = append(pages, Page{PageID(v.Url), len(pages)})
 		cards.addVersion(v.Id, Kind(v.Kind))
 		return row, true
 	})
@@ -73,7 +74,7 @@ func (m Maker) write(ctx context.Context, job *wire.SearchJob, c contents) (*wir
 		return row, true
 	})
 	objects := &countingStore{Store: m.Store}
-	sources := append([]index.Rows{index.From(portions, portionRows), c.keys, versions, captures, cards.rows, c.texts, c.places, c.sources}, c.words...)
+	sources := append([]index.Rows{index.From(portions, portionRows), c.keys, versions, captures, cards.rows, c.texts, c.places, c.sources, pages.rows}, c.words...)
 	root, err := index.NewWriter(ctx, objects, job.Name, m.briefly).Write(sources...)
 	if err != nil {
 		return nil, err

@@ -27,7 +27,7 @@ type Page struct {
 
 // Options say what Extract reads. With the zero value, that is all of HTML and plain text.
 type Options struct {
-	// Part, unless nil, limits the text of HTML.
+	// Part, unless nil, limits the text of HTML that has such a part.
 	Part *Part
 	// PDFs, unless nil, reads those, in the turn of the Tenant.
 	PDFs   *pdftext.Reader
@@ -54,7 +54,9 @@ func Extract(ctx context.Context, content []byte, contentType string, o Options)
 	}
 	if p.Title, p.Text = links.Text(content, contentType); o.Part != nil {
 		if page, isMarkup := links.Decode(content, contentType); isMarkup {
-			p.Text = o.Part.textIn(page, p.Text)
+			if text, found := o.Part.textIn(page); found {
+				p.Text = text
+			}
 		}
 	}
 	return p, nil

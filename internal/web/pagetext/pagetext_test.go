@@ -68,7 +68,7 @@ func FuzzTheTextIsAlwaysTidy(f *testing.F) {
 
 func TestAPartHasOnlyTheTextOfItsElements(t *testing.T) {
 	const page = "<meta charset=koi8-r><title>\xcd\xc9\xd2 &amp; more</title><nav>menu</nav><main>a &lt;b<div class=x>\xcd\xc9\xd2<script>no</script></div></main><table><td class=x>c<td class=x>d</table>"
-	for selector, want := range map[string]string{"main": "a <b\nмир", ".x": "мир\nc\nd", "main, main .x": "a <b\nмир", "#absent": ""} {
+	for selector, want := range map[string]string{"main": "a <b\nмир", ".x": "мир\nc\nd", "main, main .x": "a <b\nмир", "#absent": "menu\na <b\nмир\nc d", "script": ""} {
 		part, err := ParsePart(selector)
 		if err != nil {
 			t.Fatal(err)
@@ -116,12 +116,13 @@ func TestAPartMatchesWhatCascadiaDoes(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if _, want := links.Text(markup.Bytes(), "text/html"); part.textIn([]byte(page), "all") != want {
-			t.Fatalf("%s finds %q in %s, want %q", selector, part.textIn([]byte(page), "all"), page, want)
+		got, found := part.textIn([]byte(page))
+		if _, want := links.Text(markup.Bytes(), "text/html"); got != want || found != (markup.Len() > 0) {
+			t.Fatalf("%s finds %q in %s, want %q", selector, got, page, want)
 		}
 	}
-	part, _ := ParsePart("x" + strings.Repeat(" div", 50))
-	if got := part.textIn([]byte(strings.Repeat("<div>a", 400)), "all"); got != "" {
+	part, _ := ParsePart("p, x" + strings.Repeat(" div", 50))
+	if got, _ := part.textIn([]byte(strings.Repeat("<div>a", 400) + "<p>end")); got != "end" {
 		t.Errorf("a selector that cascadia would never finish finds %q", got)
 	}
 }

@@ -65,18 +65,18 @@ func ParsePart(selector string) (*Part, error) {
 // progress says how many steps of a selector the ancestors of an element have taken, and how deep the last of those ancestors lies.
 type progress struct{ steps, depth int }
 
-// textIn begins a line for each element. It returns the whole text of a page that is nested too deeply to have a tree, or takes too long.
-func (p *Part) textIn(page []byte, whole string) string {
+// textIn begins a line for each element. It finds none in a page that is nested too deeply to have a tree, or takes too long.
+func (p *Part) textIn(page []byte) (text string, found bool) {
 	root, err := html.ParseWithOptions(bytes.NewReader(page), html.ParseOptionEnableScripting(false))
 	if err != nil {
-		return whole
+		return "", false
 	}
 	var markup bytes.Buffer
 	if !p.collect(&markup, root, 0, make([]progress, len(p.selectors)), time.Now().Add(matchingTime)) {
-		return whole
+		return "", false
 	}
-	_, text := links.Text(markup.Bytes(), "text/html; charset=utf-8")
-	return text
+	_, text = links.Text(markup.Bytes(), "text/html; charset=utf-8")
+	return text, markup.Len() > 0
 }
 
 // collect reports false if it has run out of time.

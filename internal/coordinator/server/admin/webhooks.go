@@ -25,7 +25,7 @@ import (
 
 func (s *Service) addWebhookRoutes(r *httpapi.Router) {
 	httpapi.Add(r, httpapi.Route{ID: "create-webhook", Method: http.MethodPost, Path: "/v1/webhooks", Access: httpapi.Admin, Status: http.StatusCreated, Key: httpapi.KeptByHandler,
-		Summary: "Have changes of your crawls' states posted to a URL. Its secret is shown only now"}, s.createWebhook)
+		Summary: "Have changes of your crawls' states, or of their pages, posted to a URL. Its secret is shown only now"}, s.createWebhook)
 	httpapi.Add(r, httpapi.Route{ID: "list-webhooks", Method: http.MethodGet, Path: "/v1/webhooks", Access: httpapi.Reader,
 		Shows:   httpapi.ShowsTopic(rules.TopicWebhooks, rules.TopicCrawls), // Changes to crawls make the pending events.
 		Summary: "List webhooks"}, s.listWebhooks)
@@ -38,7 +38,7 @@ func (s *Service) addWebhookRoutes(r *httpapi.Router) {
 	document := r.OpenAPI()
 	event := &huma.MediaType{Schema: document.Components.Schemas.Schema(reflect.TypeFor[api.Event](), true, "")}
 	document.Webhooks = map[string]*huma.PathItem{"state": {Post: &huma.Operation{
-		Summary:     "A crawl's state has changed. The request is signed as Standard Webhooks says",
+		Summary:     "A crawl's state has changed, or the crawl has found changed pages. The request is signed as Standard Webhooks says",
 		RequestBody: &huma.RequestBody{Content: map[string]*huma.MediaType{"application/json": event}},
 		Responses:   map[string]*huma.Response{"2XX": {Description: "Received. After any other answer the event is sent again."}},
 	}}}
@@ -46,19 +46,20 @@ func (s *Service) addWebhookRoutes(r *httpapi.Router) {
 
 type createWebhookInput struct {
 	Body api.WebhookRequest
+	httpapi.Address
 }
 
 func (s *Service) createWebhook(ctx context.Context, caller httpapi.Caller, in *createWebhookInput) (*httpapi.Created[api.Webhook], error) {
-	hook, err := s.CreateWebhook(ctx, caller, in.Body, caller.Key)
+	hook, err := s.CreateWebhook(ctx, caller, in.Body, in.Origin(), caller.Key)
 	return &httpapi.Created[api.Webhook]{Location: "/v1/webhooks/" + hook.ID, Body: hook}, err
 }
 
-// CreateWebhook returns a webhook with its secret.
-func (s *Service) CreateWebhook(ctx context.Context, caller httpapi.Caller, r api.WebhookRequest, idempotencyKey string) (api.Webhook, error) {
+// CreateWebhook returns a webhook with its secret. The links in its events begin with the origin.
+func (s *Service) CreateWebhook(ctx context.Context, caller httpapi.Caller, r api.WebhookRequest, origin, idempotencyKey string) (api.Webhook, error) {
 	states := crawl.States()
 	for i, event := range r.Events {
-		if !slices.Contains(states, crawl.State(strings.TrimPrefix(event, "crawl."))) {
-			return api.Webhook{}, httpapi.Invalid(fmt.Sprintf("body.events[%d]", i), "%.100q is not crawl.STATE for any of %v", event, states)
+		if event != rules.PageChanged && !slices.Contains(states, crawl.State(strings.TrimPrefix(event, "crawl."))) {
+			return api.Webhook{}, httpapi.Invalid(fmt.Sprintf("body.events[%d]", i), "%.100q is not page.changed, nor crawl.STATE for any of %v", event, states)
 		}
 	}
 	target, err := s.checkReceiver(ctx, r.URL)
@@ -68,7 +69,7 @@ func (s *Service) CreateWebhook(ctx context.Context, caller httpapi.Caller, r ap
 	key := make([]byte, 32)
 	rand.Read(key)
 	hook, err := s.cfg.Ledger.CreateWebhook(ctx, caller.Call, caller.Tenant, &wire.Webhook{
-		Url: target, Events: r.Events, Secret: "whsec_" + base64.StdEncoding.EncodeToString(key), Created: time.Now().UnixNano(),
+		Url: target, Api: origin, Events: r.Events, Secret: "whsec_" + base64.StdEncoding.EncodeToString(key), Created: time.Now().UnixNano(),
 	}, idempotencyKey)
 	if err != nil {
 		return api.Webhook{}, err

@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"net/http"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -24,7 +26,7 @@ func (s *Service) addCollectionRoutes(r *httpapi.Router) {
 		Shows:   httpapi.ShowsTopic(rules.TopicCollections),
 		Summary: "Get a collection, and how much it holds"}, s.getCollection)
 	httpapi.Add(r, httpapi.Route{ID: "update-collection", Access: httpapi.Curator, Method: http.MethodPatch, Path: "/v1/collections/{name}", Key: httpapi.KeptByHandler,
-		Summary: "Change a collection's title, access, search or metadata"}, s.updateCollection)
+		Summary: "Change a collection's title, access, search, watch or metadata"}, s.updateCollection)
 	httpapi.Add(r, httpapi.Route{ID: "delete-collection", Access: httpapi.Admin, Method: http.MethodDelete, Path: "/v1/collections/{name}",
 		Summary: "Delete a collection. Its crawls stay, in no collection",
 		Details: "It is refused with 409 while a schedule names it."}, s.deleteCollection)
@@ -36,7 +38,7 @@ func (s *Service) describeCollection(c ledger.Collection, err error) (api.Collec
 	}
 	r := c.Record
 	shown := api.Collection{
-		Name: r.Name, Tenant: r.Tenant, Title: r.Title, Access: r.Access, Search: cmp.Or(r.Search, api.SearchAuto), Metadata: crawl.Metadata{}, CreatedAt: httpapi.TimeOf(r.Created),
+		Name: r.Name, Tenant: r.Tenant, Title: r.Title, Access: r.Access, Search: cmp.Or(r.Search, api.SearchAuto), Watch: watchOf(r.Watch), Metadata: crawl.Metadata{}, CreatedAt: httpapi.TimeOf(r.Created),
 		Crawls: c.Crawls, Bytes: c.Bytes, First: httpapi.OptionalTime(c.First), Last: httpapi.OptionalTime(c.Last),
 	}
 	if r.Access != api.AccessPrivate {
@@ -48,7 +50,7 @@ func (s *Service) describeCollection(c ledger.Collection, err error) (api.Collec
 	return shown, err
 }
 
-// patchCollection sets the fields that were sent.
+// patchCollection sets the fields that were sent. Its watch must have passed checkWatch.
 func patchCollection(caller httpapi.Caller, record *wire.CollectionRecord, patch api.CollectionPatch) (err error) {
 	if err := patch.Metadata.Check(); err != nil {
 		return httpapi.Invalid("body.metadata", "%v", err)
@@ -63,8 +65,14 @@ func patchCollection(caller httpapi.Caller, record *wire.CollectionRecord, patch
 	if err := httpapi.CheckMetadataWas(patch.MetadataWas, now); err != nil {
 		return err
 	}
+	if patch.WatchWas != nil && !isWatch(record.Watch, *patch.WatchWas) {
+		return httpapi.ErrChanged("watch")
+	}
 	record.Title, record.Access = *cmp.Or(patch.Title, &record.Title), *cmp.Or(patch.Access, &record.Access)
 	record.Search = *cmp.Or(patch.Search, &record.Search)
+	if patch.Watch != nil {
+		record.Watch = rulesOf(*patch.Watch)
+	}
 	if patch.Metadata != nil {
 		record.Metadata, err = json.Marshal(patch.Metadata)
 	}
@@ -83,7 +91,9 @@ func (s *Service) createCollection(ctx context.Context, caller httpapi.Caller, i
 // CreateCollection makes one for the caller's tenant.
 func (s *Service) CreateCollection(ctx context.Context, caller httpapi.Caller, r api.CollectionRequest, idempotencyKey string) (api.Collection, error) {
 	record := &wire.CollectionRecord{Tenant: caller.Tenant, Name: r.Name, Access: api.AccessPrivate}
-	if err := patchCollection(caller, record, r.CollectionPatch); err != nil {
+	if err := s.checkWatch(ctx, caller, r.Watch); err != nil {
+		return api.Collection{}, err
+	} else if err := patchCollection(caller, record, r.CollectionPatch); err != nil {
 		return api.Collection{}, err
 	}
 	return s.describeCollection(s.cfg.Ledger.CreateCollection(ctx, caller.Call, record, idempotencyKey))
@@ -112,7 +122,7 @@ func (s *Service) listCollections(ctx context.Context, caller httpapi.Caller, qu
 		if err != nil {
 			return nil, err
 		}
-		page.Collections, size = append(page.Collections, shown), size+len(c.Record.Metadata)+len(c.Record.Title)
+		page.Collections, size = append(page.Collections, shown), size+proto.Size(c.Record)
 	}
 	return httpapi.ReplyWith(page, err)
 }
@@ -125,6 +135,8 @@ type updateCollectionInput struct {
 func (s *Service) updateCollection(ctx context.Context, caller httpapi.Caller, in *updateCollectionInput) (*httpapi.Reply[api.Collection], error) {
 	content, err := json.Marshal(in.Body)
 	if err != nil {
+		return nil, err
+	} else if err := s.checkWatch(ctx, caller, in.Body.Watch); err != nil {
 		return nil, err
 	}
 	tenant, key := in.Owner(caller), caller.Asking(string(content)).Key

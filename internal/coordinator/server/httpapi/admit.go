@@ -50,7 +50,7 @@ func (router *Router) admit(rt Route) func(huma.Context, func(huma.Context)) {
 			err = cmp.Or(lapsed, err) // A refusal may be out of date too.
 		}
 		if err = router.confirmRefusal(r, err); err != nil {
-			if strings.HasPrefix(rt.Path, WASAPIPath) { // Some clients send a password only when they are asked.
+			if strings.HasPrefix(rt.Path, WASAPIPath) || rt.Accepts.has(Password) && r.URL.Query().Get("format") == "atom" { // Some clients send a password only when they are asked.
 				w.Header().Set("WWW-Authenticate", `Basic realm="fairshare"`)
 			}
 			router.refuse(ctx, err)

@@ -46,3 +46,8 @@ func (ls *Limiters) RunCharged(ctx context.Context, caller Caller, kind CallKind
 func (ls *Limiters) ChargeTime(tenant string, kind CallKind, work time.Duration) {
 	ls.Charge(tenant, kind, int(work/timePerCall))
 }
+
+// AwaitTurn is for work that is no call. It waits until a tenant has paid for its earlier work of that kind.
+func (ls *Limiters) AwaitTurn(ctx context.Context, tenant string, kind CallKind) error {
+	return ls.of(tenant, kind).await(ctx, CallsPerLookup)
+}

@@ -27,6 +27,7 @@ const (
 	archives // uploads of files to import
 	previews
 	Searches
+	Counts       // not calls, but the leader's counting of changed pages
 	links        // downloads by a link, which may have leaked
 	largeBodies  // not calls, but their bodies, while those are in memory
 	decodings    // and while they are decoded
@@ -88,6 +89,8 @@ func (k CallKind) bounds() bounds {
 		return bounds{perSecond: 2000, burst: 20_000}
 	case Searches: // half a core. Each may hold 100 bytes for every hit
 		return bounds{running: 4, perSecond: 2500, burst: 50_000}
+	case Counts: // a quarter of a core
+		return bounds{perSecond: 1250, burst: 50_000}
 	case previews:
 		return bounds{running: 1, perSecond: 2, burst: 20}
 	default:

@@ -67,10 +67,8 @@ type webdataInput struct {
 // Resolve is huma's hook for what the tags cannot say.
 func (in *webdataInput) Resolve(ctx huma.Context) (problems []error) {
 	r, _ := humago.Unwrap(ctx)
-	in.url = url.URL{Scheme: "http", Host: r.Host, Path: httpapi.WASAPIPath, RawQuery: r.URL.Query().Encode()}
-	if r.TLS != nil || r.Header.Get("X-Forwarded-Proto") == "https" {
-		in.url.Scheme = "https"
-	}
+	in.url = httpapi.AddressOf(r)
+	in.url.Path = httpapi.WASAPIPath
 	parse := func(name, text string) time.Time {
 		t, ok := parseLooseTime(text)
 		if !ok {

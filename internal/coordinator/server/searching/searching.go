@@ -1,4 +1,4 @@
-// Package searching finds the pages of a caller's collections by their words.
+// Package searching finds the pages of a caller's collections by their words, and lists how they have changed.
 package searching
 
 import (
@@ -20,6 +20,8 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/search"
 	"github.com/harborlight/fairshare/internal/search/segment"
+	"github.com/harborlight/fairshare/internal/search/words"
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // mostCollections is as many as one tenant can have.
@@ -61,6 +63,7 @@ func (s *Service) AddRoutes(r *httpapi.Router) {
 	httpapi.Add(r, httpapi.Route{ID: "search", Access: httpapi.Reader, Method: http.MethodGet, Path: "/v1/search",
 		Shows: shows, Work: httpapi.Search, Details: details + " A crawl that is in no collection is not searched, and counts in unindexed_crawls.",
 		Summary: "Find words in all of a tenant's collections"}, s.searchAll)
+	s.addChangeRoutes(r, shows)
 }
 
 type collectionInput struct {
@@ -99,41 +102,59 @@ func (s *Service) searchAll(ctx context.Context, caller httpapi.Caller, in *allI
 
 func (s *Service) search(ctx context.Context, caller httpapi.Caller, among []ledger.Collection, query api.SearchQuery) (api.SearchResults, error) {
 	request, err := search.Params(query).Request()
-	if wrong, ok := errors.AsType[*search.ParamError](err); ok {
-		return api.SearchResults{}, httpapi.Invalid("query."+wrong.Name, "%s", wrong.Message)
+	if err != nil {
+		return api.SearchResults{}, refusal(err)
 	}
 	unended := s.unended(among)
 	var collections []search.Collection
 	for _, c := range among {
-		collections = append(collections, s.blocks.SignedIn(ctx, c.Record, s.cfg.Archives.Captures(c)))
+		collections = append(collections, s.signedIn(ctx, c))
 	}
-	var owed atomic.Int64
-	found, err := s.engine.Search(ctx, collections, request, func(ctx context.Context, cost time.Duration) error {
-		owed.Add(int64(cost))
-		return ctx.Err()
-	})
 	s.cfg.Limiters.Charge(caller.Tenant, httpapi.Searches, httpapi.CallsPerLookup*len(among))
-	s.cfg.Limiters.ChargeTime(caller.Tenant, httpapi.Searches, time.Duration(owed.Load()))
-	if _, isDamaged := errors.AsType[*segment.Damaged](err); isDamaged || errors.Is(err, search.ErrChanged) {
-		return api.SearchResults{}, fmt.Errorf("%w: %v", httpapi.ErrUnavailable, err)
-	} else if err != nil {
+	found, err := charged(s, caller.Tenant, httpapi.Searches, func(pay words.Payer) (search.Results, error) { return s.engine.Search(ctx, collections, request, pay) })
+	if err != nil {
 		return api.SearchResults{}, err
 	}
-	results := public.ResultsOf(found, func(h search.Hit) string { return s.homeOf(caller, h) })
+	results := public.ResultsOf(found, func(h search.Hit) string { return s.homeOf(caller, h.In, &h.Capture) })
 	for i, h := range found.Hits {
 		results.Hits[i].Crawl = h.Crawl
 	}
-	results.UnindexedCrawls, results.UnreadPages, results.IndexingStopped = countUnindexed(unended, found), found.Unread, s.whyStopped(found.Unindexed)
+	results.UnindexedCrawls, results.UnreadPages, results.IndexingStopped = countUnindexed(unended, found.Unindexed), found.Unread, s.whyStopped(found.Unindexed)
 	return results, nil
 }
 
-// homeOf returns the collection's public address if anybody may see a hit there, and otherwise a replay link.
-func (s *Service) homeOf(caller httpapi.Caller, h search.Hit) string {
-	isWithheld := (h.Secret || weburl.Userinfo(h.URL) != "") && !ledger.Ask(s.cfg.Ledger, (*rules.Accounts).IsReleased, h.Crawl)
-	if h.In.Access != api.AccessPrivate && !isWithheld {
-		return s.cfg.Links.Origin.URL(h.In.Tenant, h.In.Name)
+func (s *Service) signedIn(ctx context.Context, c ledger.Collection) search.Collection {
+	return s.blocks.SignedIn(ctx, c.Record, s.cfg.Archives.Captures(c))
+}
+
+// charged runs some work of the engine, and then has a tenant pay for it.
+func charged[T any](s *Service, tenant string, kind httpapi.CallKind, work func(words.Payer) (T, error)) (T, error) {
+	var owed atomic.Int64
+	result, err := work(func(ctx context.Context, cost time.Duration) error {
+		owed.Add(int64(cost))
+		return ctx.Err()
+	})
+	s.cfg.Limiters.ChargeTime(tenant, kind, time.Duration(owed.Load()))
+	return result, refusal(err)
+}
+
+// refusal returns an error of package search as the API has it.
+func refusal(err error) error {
+	if wrong, ok := errors.AsType[*search.ParamError](err); ok {
+		return httpapi.Invalid("query."+wrong.Name, "%s", wrong.Message)
+	} else if _, isDamaged := errors.AsType[*segment.Damaged](err); isDamaged || errors.Is(err, search.ErrChanged) {
+		return fmt.Errorf("%w: %v", httpapi.ErrUnavailable, err)
 	}
-	link, _ := s.cfg.Links.Make(h.In, caller.Token, caller.LinkExpiry(httpapi.ReplayLife))
+	return err
+}
+
+// homeOf returns the collection's public address if anybody may see a capture there, and otherwise a replay link.
+func (s *Service) homeOf(caller httpapi.Caller, in *wire.CollectionRecord, c *collection.Capture) string {
+	isWithheld := (c.Secret || weburl.Userinfo(c.URL) != "") && !ledger.Ask(s.cfg.Ledger, (*rules.Accounts).IsReleased, c.Crawl)
+	if in.Access != api.AccessPrivate && !isWithheld {
+		return s.cfg.Links.Origin.URL(in.Tenant, in.Name)
+	}
+	link, _ := s.cfg.Links.Make(in, caller.Token, caller.LinkExpiry(httpapi.ReplayLife))
 	return link
 }
 

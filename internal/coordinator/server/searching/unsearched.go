@@ -53,9 +53,9 @@ func (s *Service) unended(among []ledger.Collection) map[string]bool {
 }
 
 // countUnindexed counts a crawl once that has ended during the search.
-func countUnindexed(unended map[string]bool, found search.Results) int {
-	for _, c := range found.Unindexed {
+func countUnindexed(unended map[string]bool, unindexed []search.UnindexedCrawl) int {
+	for _, c := range unindexed {
 		delete(unended, c.Crawl)
 	}
-	return len(unended) + len(found.Unindexed)
+	return len(unended) + len(unindexed)
 }

@@ -1,0 +1,224 @@
+package search
+
+// This file lists a collection's changes, newest first. The cards tell which captures may be one, and only those are read.
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+	"sort"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborlight/fairshare/internal/search/worddiff"
+	"github.com/harborlight/fairshare/internal/search/words"
+)
+
+const (
+	// A call reads so many captures that may be changes, or its limit if that is more. It reads some at once.
+	mostSuspected, suspectedAtOnce = 20_000, 64
+	// usualPatience is how long it goes on reading them.
+	usualPatience = 2 * time.Second
+)
+
+// ChangeParams are those of api.ChangeQuery.
+type ChangeParams struct {
+	Since, Site, Kind, Crawl string
+	Limit                    int
+	Cursor                   string
+}
+
+// A ChangeRequest is a list of changes that has been checked.
+type ChangeRequest struct {
+	Patience     time.Duration // after which the call returns what it has
+	WithoutWords bool          // do not count them
+	// Ready, unless it is nil, is told which crawls are unindexed. Its error ends the call before the main work.
+	Ready func([]UnindexedCrawl) error
+
+	site  []string
+	since int64
+	kinds []string
+	crawl string
+	limit int
+	after place
+}
+
+// A place is that of a capture in a list.
+type place struct {
+	millis        int64
+	page, version uint64
+}
+
+func (a place) compare(b place) int {
+	if a.millis != b.millis {
+		return cmp.Compare(b.millis, a.millis)
+	}
+	return cmp.Or(cmp.Compare(b.page, a.page), cmp.Compare(b.version, a.version))
+}
+
+func (a place) String() string {
+	return base64.RawURLEncoding.EncodeToString(fmt.Appendf(nil, "%d %x %x", a.millis, a.page, a.version))
+}
+
+var ago = regexp.MustCompile(`^(\d{1,4})([smhdw])$`)
+
+// Request fails with a *ParamError.
+func (p ChangeParams) Request(now time.Time) (r ChangeRequest, err error) {
+	r = ChangeRequest{Patience: usualPatience, kinds: []string{added, changed, gone, back}, crawl: p.Crawl, limit: p.Limit, after: place{millis: math.MaxInt64}}
+	if r.site, err = keysOf(p.Site); err != nil {
+		return r, &ParamError{"site", notASite}
+	}
+	if parts := ago.FindStringSubmatch(p.Since); parts != nil {
+		n, _ := strconv.ParseInt(parts[1], 10, 64)
+		r.since = now.UnixMilli() - n*1000*map[string]int64{"s": 1, "m": 60, "h": 3600, "d": 86400, "w": 7 * 86400}[parts[2]]
+	} else if instant, err := time.Parse(time.RFC3339, p.Since); err == nil {
+		r.since = instant.UnixMilli()
+	} else if r.since, _, err = periodOf(p.Since); err != nil {
+		return r, &ParamError{"since", "not a time such as 2027-01-31 or 2027-01-31T12:00:00Z, nor an age such as 36h or 7d"}
+	}
+	if p.Kind != "" {
+		kinds := strings.Split(p.Kind, ",")
+		if slices.ContainsFunc(kinds, func(kind string) bool { return !slices.Contains(r.kinds, kind) }) {
+			return r, &ParamError{"kind", "not some of added, changed, gone and back, with commas between them"}
+		}
+		r.kinds = kinds
+	}
+	if p.Cursor != "" {
+		text, _ := base64.RawURLEncoding.DecodeString(p.Cursor)
+		if _, _ = fmt.Sscanf(string(text), "%d %x %x", &r.after.millis, &r.after.page, &r.after.version); r.after.String() != p.Cursor {
+			return r, &ParamError{"cursor", "not the next of an earlier list"}
+		}
+	}
+	return r, nil
+}
+
+// Changes are a part of a list.
+type Changes struct {
+	Changes   []Change
+	Next      string           // the cursor of the next part, if there may be one
+	Unindexed []UnindexedCrawl // of those that the viewer is shown
+}
+
+// Changes goes on without any segment that it finds damaged, as Search does.
+func (e Engine) Changes(ctx context.Context, in Collection, r ChangeRequest, pay words.Payer) (Changes, error) {
+	return pastDamage(func(damaged string) (Changes, error) {
+		c, err := e.comparerOf(ctx, in, r.site, pay, damaged)
+		if err != nil {
+			return Changes{}, err
+		}
+		if r.Ready != nil {
+			if err := r.Ready(c.unindexed); err != nil {
+				return Changes{}, err
+			}
+		}
+		suspects, isAll, err := c.suspects(ctx, r)
+		if err != nil {
+			return Changes{}, err
+		}
+		list, read := Changes{Unindexed: c.unindexed}, 0
+		patient, cancel := context.WithTimeout(ctx, r.Patience)
+		defer cancel()
+		for read < len(suspects) && len(list.Changes) < r.limit && (read == 0 || patient.Err() == nil) {
+			some, err := c.changesAt(patient, r, suspects[read:min(len(suspects), read+suspectedAtOnce)])
+			if read == 0 && len(some) == 0 && err == nil { // Each call gets further than the last.
+				some, err = c.changesAt(ctx, r, suspects[:1])
+			}
+			err = cmp.Or(err, ctx.Err())
+			if err != nil {
+				return Changes{}, err
+			}
+			for i := 0; i < len(some) && len(list.Changes) < r.limit; i++ {
+				if read++; some[i].Kind != "" {
+					list.Changes = append(list.Changes, some[i])
+				}
+			}
+		}
+		if read < len(suspects) || !isAll {
+			list.Next = suspects[read-1].String()
+		}
+		return list, nil
+	})
+}
+
+// suspects returns the first captures after the cursor that the cards do not clear, and whether those are all.
+func (c *comparer) suspects(ctx context.Context, r ChangeRequest) (found []place, isAll bool, err error) {
+	most, last := max(mostSuspected, r.limit), place{millis: math.MinInt64}
+	cut := func() {
+		if slices.SortFunc(found, place.compare); len(found) > most {
+			found, last = found[:most], found[most]
+		}
+	}
+	wantsAdded := slices.Contains(r.kinds, added)
+	err = c.each(ctx, func(page uint64, history []sighting) {
+		var strangers, members uint64 // the last versions that crawls have seen which were not signed in, and which were
+		for i, s := range history {
+			seen := &strangers
+			if s.isSignedIn() {
+				seen = &members
+			}
+			at, isSame := place{s.millis, page, s.id()}, *seen == s.id()
+			if *seen = s.id(); isSame || i == 0 && (!wantsAdded || s.isGone() || !s.findsNewPages()) {
+				continue
+			}
+			if s.millis >= r.since && s.isOf(r.crawl) && r.after.compare(at) < 0 && at.compare(last) < 0 {
+				if found = append(found, at); len(found) == 2*most {
+					cut()
+				}
+			}
+		}
+	})
+	cut()
+	return found, last.millis == math.MinInt64, err
+}
+
+// changesAt returns a Change for each of some places, or for the first few if ctx ends. Its Kind is empty unless the request wants it.
+func (c *comparer) changesAt(ctx context.Context, r ChangeRequest, places []place) ([]Change, error) {
+	changes, isDone, histories := make([]Change, len(places)), make([]bool, len(places)+1), map[uint64][]sighting{}
+	reads, reading := errgroup.WithContext(ctx)
+	reads.SetLimit(parallelReads)
+	for i, at := range places {
+		var cost time.Duration
+		if histories[at.page] == nil {
+			histories[at.page] = c.of(at.page)
+			cost = time.Duration(len(histories[at.page])) * historyCost
+		}
+		history := histories[at.page]
+		end := sort.Search(len(history), func(i int) bool { return at.compare(place{history[i].millis, at.page, history[i].id()}) > 0 })
+		reads.Go(func() (err error) {
+			if err = c.pay(reading, cost); err == nil {
+				changes[i], err = c.wanted(reading, r, history[:end])
+			}
+			isDone[i] = err == nil
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil && ctx.Err() == nil {
+		return nil, err
+	}
+	return changes[:slices.Index(isDone, false)], nil
+}
+
+// wanted is changeAt for a request.
+func (c *comparer) wanted(ctx context.Context, r ChangeRequest, history []sighting) (Change, error) {
+	change, err := c.changeAt(ctx, history)
+	if err != nil || !slices.Contains(r.kinds, change.Kind) {
+		return Change{}, err
+	} else if r.WithoutWords {
+		return change, nil
+	}
+	before, after, err := c.texts(ctx, change.Before, change.After, false)
+	if err == nil {
+		err = c.compute(ctx, func() {
+			d := worddiff.Compare(before, after)
+			change.Added, change.Removed = d.Added, d.Removed
+		})
+	}
+	return change, err
+}

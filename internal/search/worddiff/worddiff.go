@@ -1,0 +1,160 @@
+// Package worddiff finds the words in which two texts differ, and sets their lines side by side.
+//
+// It compares lines first, and then the words of each run of lines that differ. So a word that has only moved to the next line does not differ.
+// In Chinese, Japanese and Thai, each character counts as a word.
+package worddiff
+
+import (
+	"iter"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/aymanbagabas/go-udiff/lcs"
+)
+
+// passes bounds the work. One pass finds about a hundred differences, and leaves what lies between those as one.
+const passes = 20
+
+// A Diff is two texts side by side.
+type Diff struct {
+	Rows           []Row
+	Added, Removed int // words
+}
+
+// A Row is a line of each text, or of only one.
+type Row struct {
+	Before, After []Span
+	Differs       bool
+}
+
+// A Span is a piece of a line.
+type Span struct {
+	Text    string
+	Differs bool
+}
+
+// Words yields each word of a text with its offset.
+func Words(text string) iter.Seq2[int, string] {
+	return func(yield func(int, string) bool) {
+		start := 0
+		for i, r := range text {
+			isSpace, standsAlone := unicode.IsSpace(r), r >= 0xe00 && unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai)
+			if !isSpace && !standsAlone {
+				continue
+			}
+			if start < i && !yield(start, text[start:i]) {
+				return
+			}
+			if start = i + utf8.RuneLen(r); standsAlone && !yield(i, text[i:start]) {
+				return
+			}
+		}
+		if start < len(text) {
+			yield(start, text[start:])
+		}
+	}
+}
+
+// Compare takes texts with a line for each paragraph.
+func Compare(before, after string) (d Diff) {
+	a, b, done := linesOf(before), linesOf(after), 0
+	addSame := func(lines []string) {
+		for _, line := range lines {
+			spans := []Span{{Text: line}}
+			d.Rows = append(d.Rows, Row{Before: spans, After: spans})
+		}
+	}
+	for _, edit := range edits(a, b, passes) {
+		addSame(a[done:edit.Start])
+		d.addDiffering(a[edit.Start:edit.End], b[edit.ReplStart:edit.ReplEnd])
+		done = edit.End
+	}
+	addSame(a[done:])
+	return d
+}
+
+func linesOf(text string) []string {
+	return strings.FieldsFunc(text, func(r rune) bool { return r == '\n' })
+}
+
+// edits returns the runs of a that other runs replace in b.
+func edits(a, b []string, passes int) (all []lcs.Diff) {
+	if len(a) == 0 || len(b) == 0 || passes == 0 {
+		return []lcs.Diff{{End: len(a), ReplEnd: len(b)}}
+	}
+	for _, e := range lcs.DiffLines(a, b) {
+		if e.End-e.Start == len(a) && e.ReplEnd-e.ReplStart == len(b) {
+			return append(all, e)
+		}
+		for _, inner := range edits(a[e.Start:e.End], b[e.ReplStart:e.ReplEnd], passes-1) {
+			all = append(all, lcs.Diff{Start: e.Start + inner.Start, End: e.Start + inner.End, ReplStart: e.ReplStart + inner.ReplStart, ReplEnd: e.ReplStart + inner.ReplEnd})
+		}
+	}
+	return all
+}
+
+func (d *Diff) addDiffering(before, after []string) {
+	a, b := sideOf(before), sideOf(after)
+	for _, edit := range edits(a.words, b.words, passes) {
+		d.Removed += a.mark(edit.Start, edit.End)
+		d.Added += b.mark(edit.ReplStart, edit.ReplEnd)
+	}
+	for i := range max(len(before), len(after)) {
+		d.Rows = append(d.Rows, Row{a.spans(i), b.spans(i), true})
+	}
+}
+
+// A side is a run of one text's lines.
+type side struct {
+	lines  []string
+	firsts []int // by line, and one more: the number of its first word
+
+	// These are by word.
+	words   []string
+	offsets []int // in its line
+	differs []bool
+}
+
+func sideOf(lines []string) *side {
+	s := &side{lines: lines, firsts: []int{0}}
+	for _, line := range lines {
+		for offset, word := range Words(line) {
+			s.words, s.offsets = append(s.words, word), append(s.offsets, offset)
+		}
+		s.firsts = append(s.firsts, len(s.words))
+	}
+	s.differs = make([]bool, len(s.words))
+	return s
+}
+
+func (s *side) mark(from, until int) (words int) {
+	for i := from; i < until; i++ {
+		s.differs[i] = true
+	}
+	return until - from
+}
+
+// spans returns the pieces of a line, or none if the side has no such line.
+func (s *side) spans(number int) (spans []Span) {
+	if number >= len(s.lines) {
+		return nil
+	}
+	line, done, end := s.lines[number], 0, s.firsts[number+1]
+	cut := func(at int, differs bool) {
+		if at > done {
+			spans, done = append(spans, Span{line[done:at], differs}), at
+		}
+	}
+	for i := s.firsts[number]; i < end; i++ {
+		if !s.differs[i] {
+			continue
+		}
+		for cut(s.offsets[i], false); i+1 < end && s.differs[i+1]; {
+			i++
+		}
+		cut(s.offsets[i]+len(s.words[i]), true)
+	}
+	cut(len(line), false)
+	return spans
+}
