@@ -146,6 +146,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 133 | [Keeping errs towards more, and showing towards less](133-keeping-and-showing.md) |
 | 146 | [Two visitors are compared](146-two-visitors-compared.md), which 160 has replaced |
 | 160 | [One visitor for each page](160-one-visitor-for-each-page.md) |
+| 279 | [The shortest pages of a site with sessions are measured](279-short-pages-are-measured.md) |
 | 161 | [The user decides about a session](161-the-user-decides-about-a-session.md) |
 | 144 | [When an edition may go](144-when-an-edition-may-go.md) |
 | 163 | [A stored backlog](163-a-stored-backlog.md) |
