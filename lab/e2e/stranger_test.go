@@ -412,6 +412,7 @@ type hit struct {
 	host, path, agent string
 	start, end        time.Time
 	head              bool
+	plain, setsCookie bool // whether it asked for no compression, and what its answer did
 }
 
 func newInternet(t *testing.T) *internet {
@@ -432,7 +433,7 @@ func (web *internet) site(host string, r routes) (seed string) {
 }
 
 func (web *internet) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	h := &hit{host: r.Host, path: r.RequestURI, agent: r.UserAgent(), head: r.Method == http.MethodHead}
+	h := &hit{host: r.Host, path: r.RequestURI, agent: r.UserAgent(), head: r.Method == http.MethodHead, plain: r.Header.Get("Accept-Encoding") == "identity"}
 	if host, _, err := net.SplitHostPort(r.Host); err == nil {
 		h.host = host
 	}
@@ -443,7 +444,7 @@ func (web *internet) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer func() {
 		web.mu.Lock()
 		defer web.mu.Unlock()
-		h.end = time.Now()
+		h.end, h.setsCookie = time.Now(), w.Header().Get("Set-Cookie") != ""
 	}()
 	switch {
 	case site[h.path] != nil:
