@@ -90,6 +90,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 |---|---|
 | 19 | [An HTTP client of our own, which keeps the bytes as they came](19-the-http-client.md) |
 | 23 | [Hosts in trouble](23-hosts-in-trouble.md) |
+| 280 | [A broken page, or one that is down](280-a-broken-page-or-one-that-is-down.md) |
 | 26 | [A crawl says what it is missing, and a download ends when its site stalls](26-warnings-and-long-downloads.md) |
 | 47 | [A HEAD as the control](47-a-head-as-the-control.md) |
 | 54 | [A URL is archived as a visitor from its seed gets it](54-cookies-and-redirects.md) |

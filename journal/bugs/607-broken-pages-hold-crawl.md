@@ -17,7 +17,7 @@ Still wrong: Pages that always fail can keep a crawl running for an hour if they
 
 What is left looks just like an outage, to every request that we may make. Only a GET for a saved page could tell some of those cases apart, and the first promise forbids it.
 
-[Making the fresh tests by GET](../experiments/607-test-by-get.patch) where HEAD is refused was tried. It ended the crawl with a broken last page within three minutes. But a chain of ten pages, one of which was down for 90 s, then saved as few as one (`TestAPageOnWhichTheWholeCrawlHangsIsWaitedForLikeASeed`), so it was not kept.
+[Making the fresh tests by GET](../experiments/607-test-by-get.patch) where HEAD is refused was tried. It ended the crawl with a broken last page within three minutes. But a chain of ten pages, one of which was down for 90 s, then saved as few as one (`TestAPageOnWhichTheWholeCrawlHangsIsWaitedForLikeASeed`), so it was not kept. [Waiting two minutes first](../280-a-broken-page-or-one-that-is-down.md) lost pages too, and that entry shows why every such attempt must.
 
 A retry that a site had served nothing had no control either, so each retry of a page that stayed broken took the hour. Its plan now has two pages that the old crawl saved, or else a file, for each of 256 origins.
 
