@@ -1,0 +1,137 @@
+package faulttest
+
+// These tests divide every crawl, whatever FAIRSHARE_PARTS says. The judges are those of all other crawls.
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/coordinator/server"
+	"github.com/harborlight/fairshare/internal/coordinator/server/crawls"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
+)
+
+func someParts() []int { return []int{3, 2, 5, 1} }
+
+func TestPromisesHoldForDividedCrawlsThroughAStorm(t *testing.T) {
+	t.Parallel()
+	forSeedsInParts(t, seeds(t)/4, someParts(), nil, (*run).anyStorm)
+}
+
+func TestDividedCrawlsLoseNothingShownWhenDisksFailInAStorm(t *testing.T) {
+	t.Parallel()
+	forSeedsInParts(t, seeds(t)/8, someParts(), onlyWatch, (*run).failDisksInAStorm)
+}
+
+// holders returns the workers that hold a crawl's root, or those that hold its parts.
+func (h *heads) holders(crawl string, ofParts bool) (workers []string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for id, head := range h.latest {
+		if worker, _, held := strings.Cut(head.Holder, "."); held && head.PartitionID().Crawl() == crawl && wire.PartitionID(id).IsPart() == ofParts {
+			workers = append(workers, worker)
+		}
+	}
+	slices.Sort(workers)
+	return workers
+}
+
+// Each crawl has a max_pages that it reaches, and its user keeps moving that.
+func TestMaxPagesIsExactAmidKillsOfPartsRootsAndLeadersAndARestore(t *testing.T) {
+	t.Parallel()
+	limitAll := func(r *run) {
+		for _, u := range r.users {
+			limit := func() int64 { return int64(u.site.pages/4 + r.dice.below(u.site.pages/2)) }
+			u.arrival, u.spec.Limits.MaxPages, u.spec.Limits.MaxSlots, u.plan = 0, new(limit()), nil, nil
+			for range 3 {
+				u.plan = append(u.plan, wish{r.dice.between(0, 12*second), func() { u.limit(limit()) }})
+			}
+			u.judgeMore = func(final api.Crawl, _, _ map[string]bool) {
+				if final.Progress.Saved != *final.Limits.MaxPages {
+					r.breach("%s has saved %d pages of %d", u.id, final.Progress.Saved, *final.Limits.MaxPages)
+				}
+			}
+		}
+	}
+	forSeedsInParts(t, seeds(t)/4, someParts(), limitAll, func(r *run, d *dice) {
+		kill := func(ofParts bool) func(*cluster, *dice) {
+			return func(c *cluster, d *dice) {
+				if workers := c.heads.holders(r.users[0].crawlID(), ofParts); len(workers) > 0 {
+					c.crash(d, pick(d, workers...))
+				}
+			}
+		}
+		killLeader := func(c *cluster, d *dice) { c.crash(d, c.leading()...) }
+		own := d.split()
+		r.beside(func() {
+			r.storm(d, []fault{{"a part's holder crashes", kill(true)}, {"the root's holder crashes", kill(false)}, {"the leader crashes", killLeader}})
+		}, func() {
+			r.during("the coordinators return on other disks", func() { r.swapDisks(own, r.coordinators) })
+		})
+	})
+}
+
+// oneSlowGiant leaves one crawl, which has work in every part for a minute.
+func oneSlowGiant(r *run) {
+	u := r.users[0]
+	r.users, u.plan, u.arrival, u.spec.Limits = r.users[:1], nil, 5*second, crawl.DefaultSpec().Limits
+	u.site.pages, u.site.hosts, u.site.latency, u.site.retryAfter = 1500, 24, 500*ms, second
+}
+
+func (u *user) saved() int64 {
+	return must(insist(u.c, u.status)).Progress.Saved
+}
+
+func TestLosingAPartStopsOnlyThatPart(t *testing.T) {
+	t.Parallel()
+	forSeedsInParts(t, 1, []int{4}, oneSlowGiant, func(r *run, _ *dice) {
+		u := r.users[0]
+		r.sleep(25 * second)
+		root := r.heads.holders(u.crawlID(), false)[0]
+		victim := slices.DeleteFunc(r.heads.holders(u.crawlID(), true), only(root))[0]
+		r.during("a part's holder is cut off, and keeps its lease", func() {
+			defer r.impose(dropCalls(func(from, _, method string) bool {
+				return from == victim && (method == rpc.Lender_Adopt_FullMethodName || method == rpc.Ledger_Commit_FullMethodName)
+			}, true))()
+			for range 3 {
+				before := u.saved()
+				if r.sleep(2 * second); u.saved() == before {
+					r.breach("the crawl stands still at %d pages", before)
+				}
+			}
+		})
+		r.awaitCrawls()
+	})
+}
+
+func TestASuspendedDividedCrawlShowsAllThatItsPartsHaveCommitted(t *testing.T) {
+	t.Parallel()
+	forSeedsInParts(t, 1, []int{4}, oneSlowGiant, func(r *run, _ *dice) {
+		u := r.users[0]
+		r.sleep(25 * second)
+		u.change("suspend", (*crawls.Service).SuspendCrawl)
+		r.sleep(4 * second)
+		var committed int64
+		r.heads.mu.Lock()
+		for _, head := range r.heads.latest {
+			if head.PartitionID().IsPart() {
+				committed += head.Position.Saved
+			}
+		}
+		r.heads.mu.Unlock()
+		partitions := must(insist(r.cluster, func(ctx context.Context, b *server.Server) ([]api.Partition, error) {
+			return b.Crawls.Partitions(ctx, u.caller(), u.id)
+		}))
+		held := len(r.heads.holders(u.id, true)) + len(r.heads.holders(u.id, false))
+		if shown := u.saved(); shown != committed || shown == 0 || held > 0 || len(partitions) != 5 {
+			r.breach("it shows %d of %d pages, and %d of its %d partitions are held", shown, committed, held, len(partitions))
+		}
+		u.change("resume", (*crawls.Service).ResumeCrawl)
+		r.awaitCrawls()
+	})
+}
