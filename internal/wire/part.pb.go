@@ -27,9 +27,13 @@ type PartState struct {
 	Cursors   map[int32]int64        `protobuf:"bytes,1,rep,name=cursors,proto3" json:"cursors,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by the number of another part: the last of its batches that this one has taken
 	LastBatch int64                  `protobuf:"varint,2,opt,name=last_batch,json=lastBatch,proto3" json:"last_batch,omitempty"`                                                       // the sequence of the last that it has made itself
 	// Under this version of max_pages it may have saved: saved_before + PartAnswer.granted - returned.
-	LimitVersion  int64 `protobuf:"varint,3,opt,name=limit_version,json=limitVersion,proto3" json:"limit_version,omitempty"`
-	SavedBefore   int64 `protobuf:"varint,4,opt,name=saved_before,json=savedBefore,proto3" json:"saved_before,omitempty"`
-	Returned      int64 `protobuf:"varint,5,opt,name=returned,proto3" json:"returned,omitempty"` // it only grows
+	LimitVersion int64 `protobuf:"varint,3,opt,name=limit_version,json=limitVersion,proto3" json:"limit_version,omitempty"`
+	SavedBefore  int64 `protobuf:"varint,4,opt,name=saved_before,json=savedBefore,proto3" json:"saved_before,omitempty"`
+	Returned     int64 `protobuf:"varint,5,opt,name=returned,proto3" json:"returned,omitempty"` // it only grows
+	// Its number and its buckets. If its head has others, it has been split since, and this is the state from before.
+	Number        int32 `protobuf:"varint,260,opt,name=number,proto3" json:"number,omitempty"`
+	FirstBucket   int32 `protobuf:"varint,261,opt,name=first_bucket,json=firstBucket,proto3" json:"first_bucket,omitempty"`
+	EndBucket     int32 `protobuf:"varint,262,opt,name=end_bucket,json=endBucket,proto3" json:"end_bucket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -95,6 +99,27 @@ func (x *PartState) GetSavedBefore() int64 {
 func (x *PartState) GetReturned() int64 {
 	if x != nil {
 		return x.Returned
+	}
+	return 0
+}
+
+func (x *PartState) GetNumber() int32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *PartState) GetFirstBucket() int32 {
+	if x != nil {
+		return x.FirstBucket
+	}
+	return 0
+}
+
+func (x *PartState) GetEndBucket() int32 {
+	if x != nil {
+		return x.EndBucket
 	}
 	return 0
 }
@@ -226,14 +251,18 @@ var File_part_proto protoreflect.FileDescriptor
 const file_part_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"part.proto\x12\tfairshare\"\x87\x02\n" +
+	"part.proto\x12\tfairshare\"\xe4\x02\n" +
 	"\tPartState\x12;\n" +
 	"\acursors\x18\x01 \x03(\v2!.fairshare.PartState.CursorsEntryR\acursors\x12\x1d\n" +
 	"\n" +
 	"last_batch\x18\x02 \x01(\x03R\tlastBatch\x12#\n" +
 	"\rlimit_version\x18\x03 \x01(\x03R\flimitVersion\x12!\n" +
 	"\fsaved_before\x18\x04 \x01(\x03R\vsavedBefore\x12\x1a\n" +
-	"\breturned\x18\x05 \x01(\x03R\breturned\x1a:\n" +
+	"\breturned\x18\x05 \x01(\x03R\breturned\x12\x17\n" +
+	"\x06number\x18\x84\x02 \x01(\x05R\x06number\x12\"\n" +
+	"\ffirst_bucket\x18\x85\x02 \x01(\x05R\vfirstBucket\x12\x1e\n" +
+	"\n" +
+	"end_bucket\x18\x86\x02 \x01(\x05R\tendBucket\x1a:\n" +
 	"\fCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"P\n" +
