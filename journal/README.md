@@ -245,6 +245,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 238 | [A backlog's copies, depths and secrets](238-backlogs-copies-depths-and-secrets.md) |
 | 247 | [A change waits four seconds](247-a-change-waits-four-seconds.md) |
 | 248 | [Aliases on MinIO](248-aliases-on-minio.md) |
+| 286 | [A jury of workers](286-a-jury-of-workers.md) |
 | 251 | [Provisional grants and lanes, checked from outside](251-politeness-from-outside.md) |
 | 250 | [Format 13, timed](250-format-13-timed.md) |
 

@@ -119,7 +119,7 @@ func New(parts Parts) *Coordinator {
 	cipher := ledger.Cipher{Secret: parts.Secret, OldSecret: parts.OldSecret}
 	c.ledger = ledger.New(ledger.Config{
 		MaxRunning: parts.MaxRunning, Parts: parts.DivideInto, StoreCapacity: parts.StoreCapacity, Retirements: retired, Cipher: cipher, OperatorToken: parts.OperatorToken,
-		Coordinators: c.quietAskers(), Clocks: c.clockAskers(), IsOverridden: c.isOverridden, Log: parts.Log,
+		Coordinators: c.quietAskers(), Juror: c.jurorAsker, Clocks: c.clockAskers(), IsOverridden: c.isOverridden, Log: parts.Log,
 	})
 	others := slices.DeleteFunc(slices.Clone(c.addresses), func(address string) bool { return address == parts.Address })
 	parts.Fixity.Cluster = c.identity

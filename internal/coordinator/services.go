@@ -44,26 +44,18 @@ func (s ledgerService) Beat(_ context.Context, request *wire.BeatRequest) (*wire
 	return withStatus(&wire.BeatReply{}, s.ledger.Beat(request.Lease))
 }
 
-func (s ledgerService) Quiet(_ context.Context, request *rpc.QuietRequest) (*rpc.QuietReply, error) {
-	reply := &rpc.QuietReply{NowNs: time.Now().UnixNano()}
-	for _, quiet := range s.ledger.Quiet(request.Leases) {
-		reply.QuietNs = append(reply.QuietNs, int64(quiet))
+func (s ledgerService) Quiet(ctx context.Context, request *rpc.QuietRequest) (*rpc.QuietReply, error) {
+	if request.Juror != "" {
+		return rpc.NewJurorClient(s.parts.Network.Conn(request.Juror)).Unvouched(ctx, request)
 	}
-	return reply, nil
+	return rpc.NewQuietReply(s.ledger.Quiet(request.Leases)), nil
 }
 
 // quietAskers returns the ledger's way to each coordinator's Quiet.
 func (c *Coordinator) quietAskers() (askers []ledger.AskQuiet) {
 	for _, address := range c.addresses {
-		askers = append(askers, func(ctx context.Context, leases []string) (quiet []time.Duration) {
-			if address == c.parts.Address {
-				return c.ledger.Quiet(leases)
-			}
-			reply, _ := rpc.NewLedgerClient(c.parts.Network.Conn(address)).Quiet(ctx, &rpc.QuietRequest{Leases: leases})
-			for _, ns := range reply.GetQuietNs() {
-				quiet = append(quiet, time.Duration(ns))
-			}
-			return quiet
+		askers = append(askers, func(ctx context.Context, leases []string) []time.Duration {
+			return c.askQuiet(ctx, address, &rpc.QuietRequest{Leases: leases}).Durations()
 		})
 	}
 	return askers

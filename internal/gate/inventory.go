@@ -82,7 +82,7 @@ func (g *Gate) Inherit(hosts []uint64) {
 
 // InheritAcrossRestart is Inherit for an inventory that the coordinators have found on their disks. Should those be old
 // copies, it may lack hosts. Putting copies back outlasts any lease but a starved worker's, so only a rest can be left at those: see Doubt.
-// Crawls with long rests therefore wait for every lease. Do not call it if a lease is starved.
+// Crawls with long rests therefore wait for every lease. Do not call it if a lease is starved, or may ride.
 func (g *Gate) InheritAcrossRestart(hosts []uint64) {
 	g.Inherit(append(slices.Clip(hosts), anyRest, anyLongRest))
 }

@@ -8,24 +8,15 @@ package ledger
 
 import (
 	"context"
-	"maps"
-	"sync"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/wire/timing"
 )
 
-// beats is when this process last heard each lease beat.
-type beats struct {
-	mu     sync.Mutex
-	forgot time.Time // any lease may have beaten until then, as in an earlier process
-	last   map[string]time.Time
-}
-
 // Beat notes that a lease's worker lives. It fails if other coordinators might end the lease without asking this one.
 func (l *Ledger) Beat(lease string) error {
-	l.beats.note(time.Now(), lease)
+	l.beats.Note(time.Now(), lease)
 	if w := l.backup.Load(); w != nil {
 		if err := (*w).CheckInCharge(); err != nil {
 			return err
@@ -37,52 +28,42 @@ func (l *Ledger) Beat(lease string) error {
 	return nil
 }
 
-func (b *beats) note(now time.Time, lease string) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.last[lease] = now
-	if now.Sub(b.forgot) > 4*timing.LeaseTTL {
-		b.forgot = now.Add(-timing.LeaseTTL)
-		maps.DeleteFunc(b.last, func(_ string, at time.Time) bool { return at.Before(b.forgot) })
-	}
-}
-
 // Quiet returns for how long this coordinator is sure to have heard no beat of each lease.
-func (l *Ledger) Quiet(leases []string) []time.Duration {
-	b := &l.beats
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	quiet := make([]time.Duration, len(leases))
-	for i, lease := range leases {
-		quiet[i] = min(time.Since(b.forgot), time.Since(b.last[lease]))
-	}
-	return quiet
-}
+func (l *Ledger) Quiet(leases []string) []time.Duration { return l.beats.Quiet(time.Now(), leases) }
 
-// An AskQuiet calls Quiet at one coordinator. It returns nil if that fails.
+// An AskQuiet calls Quiet at one coordinator, or its like at one juror. It returns nil if that fails.
 type AskQuiet func(ctx context.Context, leases []string) []time.Duration
 
 // unbeating returns those of some leases whose permits no beat can have kept from running out.
-func (l *Ledger) unbeating(ctx context.Context, leases []string) map[string]bool {
+func (l *Ledger) unbeating(ctx context.Context, leases []string) []string {
+	quorum := len(l.coordinators)/2 + 1
+	if failpoint.On("expiry-without-quorum") {
+		quorum = 1
+	}
+	return lapsed(ctx, time.Now(), leases, l.coordinators, quorum)
+}
+
+// lapsed returns those of some leases about which a quorum has been quiet since timing.ShortTTL before a moment.
+func lapsed(ctx context.Context, moment time.Time, leases []string, voters []AskQuiet, quorum int) (found []string) {
 	if len(leases) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, timing.BeatEvery)
 	defer cancel()
-	asked, replies := time.Now(), make(chan []time.Duration, len(l.coordinators))
-	for _, ask := range l.coordinators {
+	replies := make(chan []time.Duration, len(voters))
+	for _, ask := range voters {
 		go func() { replies <- ask(ctx, leases) }()
 	}
-	votes, unbeating := make([]int, len(leases)), map[string]bool{}
-	for n := 0; n < len(l.coordinators) && len(unbeating) < len(leases); n++ {
+	votes := make([]int, len(leases))
+	for n := 0; n < len(voters) && len(found) < len(leases); n++ {
 		for i, quiet := range <-replies {
-			if quiet-time.Since(asked) < timing.ShortTTL {
+			if quiet-time.Since(moment) < timing.ShortTTL {
 				continue
 			}
-			if votes[i]++; 2*votes[i] > len(l.coordinators) || failpoint.On("expiry-without-quorum") {
-				unbeating[leases[i]] = true
+			if votes[i]++; votes[i] == quorum {
+				found = append(found, leases[i])
 			}
 		}
 	}
-	return unbeating
+	return found
 }

@@ -28,6 +28,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire/jury"
 )
 
 // The types that calls take and return. Package rules describes them.
@@ -83,6 +84,8 @@ type Config struct {
 	StoreCapacity int64
 	// Coordinators has one entry for each, this one included. Without any, every lease lasts for timing.LeaseTTL.
 	Coordinators []AskQuiet
+	// Juror returns the way to the juror at an address. It is needed if any lease offers to be one.
+	Juror func(address string) AskQuiet
 	// Clocks has one entry for each other coordinator.
 	Clocks []AskClock
 	// IsOverridden reports whether the operator has given up on most of those. It may be nil.
@@ -101,7 +104,8 @@ type Ledger struct {
 	renewals, commits, control *kv.Lane
 
 	coordinators []AskQuiet
-	beats        beats
+	juror        func(address string) AskQuiet
+	beats        *jury.Memory
 	clock        agreedClock
 
 	applicants    chan *applicant
@@ -142,7 +146,8 @@ func New(config Config) *Ledger {
 		random:        rand.New(sharedSource{}),
 		coordinators:  config.Coordinators,
 		clock:         agreedClock{others: config.Clocks, isOverridden: config.IsOverridden},
-		beats:         beats{forgot: time.Now(), last: map[string]time.Time{}},
+		beats:         jury.NewMemory(time.Now()),
+		juror:         config.Juror,
 	}
 	l.SetLoads(nil)
 	return l

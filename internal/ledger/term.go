@@ -108,6 +108,9 @@ func (term *Term) Run(ctx context.Context) error {
 		return term.every(ctx, forgetInterval, func(s *rules.State, t *rules.Tx) { s.Workers.ForgetEndedLeases(t) })
 	})
 	loops.Go(func() error {
+		return term.every(ctx, forgetInterval, func(s *rules.State, t *rules.Tx) { s.Workers.KeepJury(t) })
+	})
+	loops.Go(func() error {
 		return term.every(ctx, forgetInterval, func(s *rules.State, t *rules.Tx) { s.Backup.ForgetConfirmed(t) })
 	})
 	loops.Go(func() error {
@@ -200,7 +203,10 @@ func (term *Term) LastPulse() time.Time { return *cmp.Or(term.pulsed.Load(), new
 func (term *Term) actOnSilence(ctx context.Context, from, to time.Time) error {
 	var expired []string
 	unbeating := term.Ledger.unbeating(ctx, View(term.Ledger, func(s *rules.State) []string { return s.Workers.Overdue(from, to) }))
-	if err := term.Update(ctx, func(s *rules.State, t *rules.Tx) { expired = s.Workers.ExpireLeases(t, from, to, unbeating) }); err != nil {
+	unvouched := term.Ledger.unvouched(ctx, to, View(term.Ledger, func(s *rules.State) []string { return s.Workers.Silent(from, to, unbeating) }))
+	if err := term.Update(ctx, func(s *rules.State, t *rules.Tx) {
+		expired = s.Workers.ExpireLeases(t, from, to, unbeating, unvouched...)
+	}); err != nil {
 		return err
 	}
 	if len(expired) > 0 {

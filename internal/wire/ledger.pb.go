@@ -92,6 +92,7 @@ type Lease struct {
 	MaxCrawls     int32 `protobuf:"varint,21,opt,name=max_crawls,json=maxCrawls,proto3" json:"max_crawls,omitempty"` // that its memory holds; zero if it does not say
 	Strained      int64 `protobuf:"varint,22,opt,name=strained,proto3" json:"strained,omitempty"`                    // odd while it wants the long lease; it grows like lending
 	Starved       int64 `protobuf:"varint,23,opt,name=starved,proto3" json:"starved,omitempty"`                      // likewise, while it wants the longest
+	Juror         bool  `protobuf:"varint,30,opt,name=juror,proto3" json:"juror,omitempty"`                          // it serves Juror at its address
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -203,6 +204,66 @@ func (x *Lease) GetStarved() int64 {
 	return 0
 }
 
+func (x *Lease) GetJuror() bool {
+	if x != nil {
+		return x.Juror
+	}
+	return false
+}
+
+// Jury names the workers on whose word others may go on fetching while the coordinators restart: see package jury.
+type Jury struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Members       []string               `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"` // addresses
+	Former        []string               `protobuf:"bytes,2,rep,name=former,proto3" json:"former,omitempty"`   // the jury before, while a worker may still ride on it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Jury) Reset() {
+	*x = Jury{}
+	mi := &file_ledger_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Jury) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Jury) ProtoMessage() {}
+
+func (x *Jury) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Jury.ProtoReflect.Descriptor instead.
+func (*Jury) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Jury) GetMembers() []string {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *Jury) GetFormer() []string {
+	if x != nil {
+		return x.Former
+	}
+	return nil
+}
+
 // Cell names the partition that a new lease takes from the worker that started it.
 type Cell struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -214,7 +275,7 @@ type Cell struct {
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_ledger_proto_msgTypes[1]
+	mi := &file_ledger_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -226,7 +287,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[1]
+	mi := &file_ledger_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -239,7 +300,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{1}
+	return file_ledger_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Cell) GetCrawl() string {
@@ -269,7 +330,7 @@ type AccuseRequest struct {
 
 func (x *AccuseRequest) Reset() {
 	*x = AccuseRequest{}
-	mi := &file_ledger_proto_msgTypes[2]
+	mi := &file_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +342,7 @@ func (x *AccuseRequest) String() string {
 func (*AccuseRequest) ProtoMessage() {}
 
 func (x *AccuseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[2]
+	mi := &file_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,7 +355,7 @@ func (x *AccuseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccuseRequest.ProtoReflect.Descriptor instead.
 func (*AccuseRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{2}
+	return file_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AccuseRequest) GetDeath() string {
@@ -333,7 +394,7 @@ type AccuseReply struct {
 
 func (x *AccuseReply) Reset() {
 	*x = AccuseReply{}
-	mi := &file_ledger_proto_msgTypes[3]
+	mi := &file_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -345,7 +406,7 @@ func (x *AccuseReply) String() string {
 func (*AccuseReply) ProtoMessage() {}
 
 func (x *AccuseReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[3]
+	mi := &file_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -358,7 +419,7 @@ func (x *AccuseReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccuseReply.ProtoReflect.Descriptor instead.
 func (*AccuseReply) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{3}
+	return file_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 type RenewRequest struct {
@@ -372,7 +433,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_ledger_proto_msgTypes[4]
+	mi := &file_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +445,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[4]
+	mi := &file_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +458,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{4}
+	return file_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RenewRequest) GetLease() *Lease {
@@ -438,13 +499,14 @@ type RenewReply struct {
 	FormerEndedMs int64            `protobuf:"varint,22,opt,name=former_ended_ms,json=formerEndedMs,proto3" json:"former_ended_ms,omitempty"`                                    // for how long, at least, no earlier epoch has been able to end a lease
 	Coordinators  []string         `protobuf:"bytes,23,rep,name=coordinators,proto3" json:"coordinators,omitempty"`                                                              // where it may beat
 	Witnessed     bool             `protobuf:"varint,24,opt,name=witnessed,proto3" json:"witnessed,omitempty"`                                                                   // the store has the lease, so that beats count
+	Jury          []string         `protobuf:"bytes,30,rep,name=jury,proto3" json:"jury,omitempty"`                                                                              // the addresses of those who may vouch for it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RenewReply) Reset() {
 	*x = RenewReply{}
-	mi := &file_ledger_proto_msgTypes[5]
+	mi := &file_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +518,7 @@ func (x *RenewReply) String() string {
 func (*RenewReply) ProtoMessage() {}
 
 func (x *RenewReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[5]
+	mi := &file_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +531,7 @@ func (x *RenewReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewReply.ProtoReflect.Descriptor instead.
 func (*RenewReply) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{5}
+	return file_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RenewReply) GetExpired() bool {
@@ -570,6 +632,13 @@ func (x *RenewReply) GetWitnessed() bool {
 	return false
 }
 
+func (x *RenewReply) GetJury() []string {
+	if x != nil {
+		return x.Jury
+	}
+	return nil
+}
+
 // BeatRequest says that a worker lives, although its renewal is late.
 type BeatRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -580,7 +649,7 @@ type BeatRequest struct {
 
 func (x *BeatRequest) Reset() {
 	*x = BeatRequest{}
-	mi := &file_ledger_proto_msgTypes[6]
+	mi := &file_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +661,7 @@ func (x *BeatRequest) String() string {
 func (*BeatRequest) ProtoMessage() {}
 
 func (x *BeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[6]
+	mi := &file_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +674,7 @@ func (x *BeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeatRequest.ProtoReflect.Descriptor instead.
 func (*BeatRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{6}
+	return file_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BeatRequest) GetLease() string {
@@ -623,7 +692,7 @@ type BeatReply struct {
 
 func (x *BeatReply) Reset() {
 	*x = BeatReply{}
-	mi := &file_ledger_proto_msgTypes[7]
+	mi := &file_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +704,7 @@ func (x *BeatReply) String() string {
 func (*BeatReply) ProtoMessage() {}
 
 func (x *BeatReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[7]
+	mi := &file_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +717,7 @@ func (x *BeatReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeatReply.ProtoReflect.Descriptor instead.
 func (*BeatReply) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 // LeaveRequest ends a lease early. The worker has no request open at any site,
@@ -664,7 +733,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +745,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +758,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LeaveRequest) GetLease() string {
@@ -722,7 +791,7 @@ type LeaveReply struct {
 
 func (x *LeaveReply) Reset() {
 	*x = LeaveReply{}
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +803,7 @@ func (x *LeaveReply) String() string {
 func (*LeaveReply) ProtoMessage() {}
 
 func (x *LeaveReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +816,7 @@ func (x *LeaveReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveReply.ProtoReflect.Descriptor instead.
 func (*LeaveReply) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LeaveReply) GetRefused() bool {
@@ -770,7 +839,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +851,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +864,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WatchRequest) GetLease() string {
@@ -830,7 +899,7 @@ type AssignmentVersion struct {
 
 func (x *AssignmentVersion) Reset() {
 	*x = AssignmentVersion{}
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +911,7 @@ func (x *AssignmentVersion) String() string {
 func (*AssignmentVersion) ProtoMessage() {}
 
 func (x *AssignmentVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +924,7 @@ func (x *AssignmentVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignmentVersion.ProtoReflect.Descriptor instead.
 func (*AssignmentVersion) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AssignmentVersion) GetToken() int64 {
@@ -890,7 +959,7 @@ type WatchReply struct {
 
 func (x *WatchReply) Reset() {
 	*x = WatchReply{}
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +971,7 @@ func (x *WatchReply) String() string {
 func (*WatchReply) ProtoMessage() {}
 
 func (x *WatchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +984,7 @@ func (x *WatchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchReply.ProtoReflect.Descriptor instead.
 func (*WatchReply) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WatchReply) GetRevision() int64 {
@@ -964,7 +1033,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1045,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1058,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Assignment) GetCrawl() string {
@@ -1108,7 +1177,7 @@ type PartRange struct {
 
 func (x *PartRange) Reset() {
 	*x = PartRange{}
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1189,7 @@ func (x *PartRange) String() string {
 func (*PartRange) ProtoMessage() {}
 
 func (x *PartRange) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1202,7 @@ func (x *PartRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartRange.ProtoReflect.Descriptor instead.
 func (*PartRange) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PartRange) GetPartition() string {
@@ -1160,7 +1229,7 @@ type HolderRequest struct {
 
 func (x *HolderRequest) Reset() {
 	*x = HolderRequest{}
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1241,7 @@ func (x *HolderRequest) String() string {
 func (*HolderRequest) ProtoMessage() {}
 
 func (x *HolderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1254,7 @@ func (x *HolderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HolderRequest.ProtoReflect.Descriptor instead.
 func (*HolderRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HolderRequest) GetPartition() string {
@@ -1206,7 +1275,7 @@ type HolderReply struct {
 
 func (x *HolderReply) Reset() {
 	*x = HolderReply{}
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1287,7 @@ func (x *HolderReply) String() string {
 func (*HolderReply) ProtoMessage() {}
 
 func (x *HolderReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1300,7 @@ func (x *HolderReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HolderReply.ProtoReflect.Descriptor instead.
 func (*HolderReply) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HolderReply) GetAddress() string {
@@ -1267,7 +1336,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1348,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1361,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CommitRequest) GetLease() string {
@@ -1338,7 +1407,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1419,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1432,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Commit) GetCrawl() string {
@@ -1487,7 +1556,7 @@ type CommitReply struct {
 
 func (x *CommitReply) Reset() {
 	*x = CommitReply{}
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1568,7 @@ func (x *CommitReply) String() string {
 func (*CommitReply) ProtoMessage() {}
 
 func (x *CommitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1581,7 @@ func (x *CommitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitReply.ProtoReflect.Descriptor instead.
 func (*CommitReply) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CommitReply) GetResults() []*CommitResult {
@@ -1544,7 +1613,7 @@ type CommitResult struct {
 
 func (x *CommitResult) Reset() {
 	*x = CommitResult{}
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +1625,7 @@ func (x *CommitResult) String() string {
 func (*CommitResult) ProtoMessage() {}
 
 func (x *CommitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,7 +1638,7 @@ func (x *CommitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResult.ProtoReflect.Descriptor instead.
 func (*CommitResult) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CommitResult) GetRejected() bool {
@@ -1647,7 +1716,7 @@ type Recollections struct {
 
 func (x *Recollections) Reset() {
 	*x = Recollections{}
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1728,7 @@ func (x *Recollections) String() string {
 func (*Recollections) ProtoMessage() {}
 
 func (x *Recollections) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1741,7 @@ func (x *Recollections) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollections.ProtoReflect.Descriptor instead.
 func (*Recollections) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Recollections) GetGroup() uint64 {
@@ -1710,7 +1779,7 @@ type Recollection struct {
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1791,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1804,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Recollection) GetCrawl() string {
@@ -1785,7 +1854,7 @@ var File_ledger_proto protoreflect.FileDescriptor
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\fledger.proto\x12\tfairshare\x1a\n" +
-	"head.proto\"\x9f\x02\n" +
+	"head.proto\"\xb5\x02\n" +
 	"\x05Lease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1798,7 +1867,11 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"max_crawls\x18\x15 \x01(\x05R\tmaxCrawls\x12\x1a\n" +
 	"\bstrained\x18\x16 \x01(\x03R\bstrained\x12\x18\n" +
-	"\astarved\x18\x17 \x01(\x03R\astarved\"2\n" +
+	"\astarved\x18\x17 \x01(\x03R\astarved\x12\x14\n" +
+	"\x05juror\x18\x1e \x01(\bR\x05juror\"8\n" +
+	"\x04Jury\x12\x18\n" +
+	"\amembers\x18\x01 \x03(\tR\amembers\x12\x16\n" +
+	"\x06former\x18\x02 \x03(\tR\x06former\"2\n" +
 	"\x04Cell\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x03R\x05token\"u\n" +
@@ -1814,7 +1887,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04held\x18\x03 \x03(\v2!.fairshare.RenewRequest.HeldEntryR\x04held\x1aU\n" +
 	"\tHeldEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x122\n" +
-	"\x05value\x18\x02 \x01(\v2\x1c.fairshare.AssignmentVersionR\x05value:\x028\x01\"\x8f\x04\n" +
+	"\x05value\x18\x02 \x01(\v2\x1c.fairshare.AssignmentVersionR\x05value:\x028\x01\"\xa3\x04\n" +
 	"\n" +
 	"RenewReply\x12\x18\n" +
 	"\aexpired\x18\x01 \x01(\bR\aexpired\x12\x15\n" +
@@ -1833,7 +1906,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05epoch\x18\x15 \x01(\x03R\x05epoch\x12&\n" +
 	"\x0fformer_ended_ms\x18\x16 \x01(\x03R\rformerEndedMs\x12\"\n" +
 	"\fcoordinators\x18\x17 \x03(\tR\fcoordinators\x12\x1c\n" +
-	"\twitnessed\x18\x18 \x01(\bR\twitnessed\x1a8\n" +
+	"\twitnessed\x18\x18 \x01(\bR\twitnessed\x12\x12\n" +
+	"\x04jury\x18\x1e \x03(\tR\x04jury\x1a8\n" +
 	"\n" +
 	"NewerEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -1960,67 +2034,68 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_ledger_proto_goTypes = []any{
 	(Ending)(0),               // 0: fairshare.Ending
 	(*Lease)(nil),             // 1: fairshare.Lease
-	(*Cell)(nil),              // 2: fairshare.Cell
-	(*AccuseRequest)(nil),     // 3: fairshare.AccuseRequest
-	(*AccuseReply)(nil),       // 4: fairshare.AccuseReply
-	(*RenewRequest)(nil),      // 5: fairshare.RenewRequest
-	(*RenewReply)(nil),        // 6: fairshare.RenewReply
-	(*BeatRequest)(nil),       // 7: fairshare.BeatRequest
-	(*BeatReply)(nil),         // 8: fairshare.BeatReply
-	(*LeaveRequest)(nil),      // 9: fairshare.LeaveRequest
-	(*LeaveReply)(nil),        // 10: fairshare.LeaveReply
-	(*WatchRequest)(nil),      // 11: fairshare.WatchRequest
-	(*AssignmentVersion)(nil), // 12: fairshare.AssignmentVersion
-	(*WatchReply)(nil),        // 13: fairshare.WatchReply
-	(*Assignment)(nil),        // 14: fairshare.Assignment
-	(*PartRange)(nil),         // 15: fairshare.PartRange
-	(*HolderRequest)(nil),     // 16: fairshare.HolderRequest
-	(*HolderReply)(nil),       // 17: fairshare.HolderReply
-	(*CommitRequest)(nil),     // 18: fairshare.CommitRequest
-	(*Commit)(nil),            // 19: fairshare.Commit
-	(*CommitReply)(nil),       // 20: fairshare.CommitReply
-	(*CommitResult)(nil),      // 21: fairshare.CommitResult
-	(*Recollections)(nil),     // 22: fairshare.Recollections
-	(*Recollection)(nil),      // 23: fairshare.Recollection
-	nil,                       // 24: fairshare.RenewRequest.HeldEntry
-	nil,                       // 25: fairshare.RenewReply.NewerEntry
-	nil,                       // 26: fairshare.WatchRequest.KnownEntry
-	(*Head)(nil),              // 27: fairshare.Head
-	(*Owner)(nil),             // 28: fairshare.Owner
-	(*SeedListRef)(nil),       // 29: fairshare.SeedListRef
-	(*Buckets)(nil),           // 30: fairshare.Buckets
-	(*Position)(nil),          // 31: fairshare.Position
-	(*Conclusion)(nil),        // 32: fairshare.Conclusion
-	(*Gap)(nil),               // 33: fairshare.Gap
+	(*Jury)(nil),              // 2: fairshare.Jury
+	(*Cell)(nil),              // 3: fairshare.Cell
+	(*AccuseRequest)(nil),     // 4: fairshare.AccuseRequest
+	(*AccuseReply)(nil),       // 5: fairshare.AccuseReply
+	(*RenewRequest)(nil),      // 6: fairshare.RenewRequest
+	(*RenewReply)(nil),        // 7: fairshare.RenewReply
+	(*BeatRequest)(nil),       // 8: fairshare.BeatRequest
+	(*BeatReply)(nil),         // 9: fairshare.BeatReply
+	(*LeaveRequest)(nil),      // 10: fairshare.LeaveRequest
+	(*LeaveReply)(nil),        // 11: fairshare.LeaveReply
+	(*WatchRequest)(nil),      // 12: fairshare.WatchRequest
+	(*AssignmentVersion)(nil), // 13: fairshare.AssignmentVersion
+	(*WatchReply)(nil),        // 14: fairshare.WatchReply
+	(*Assignment)(nil),        // 15: fairshare.Assignment
+	(*PartRange)(nil),         // 16: fairshare.PartRange
+	(*HolderRequest)(nil),     // 17: fairshare.HolderRequest
+	(*HolderReply)(nil),       // 18: fairshare.HolderReply
+	(*CommitRequest)(nil),     // 19: fairshare.CommitRequest
+	(*Commit)(nil),            // 20: fairshare.Commit
+	(*CommitReply)(nil),       // 21: fairshare.CommitReply
+	(*CommitResult)(nil),      // 22: fairshare.CommitResult
+	(*Recollections)(nil),     // 23: fairshare.Recollections
+	(*Recollection)(nil),      // 24: fairshare.Recollection
+	nil,                       // 25: fairshare.RenewRequest.HeldEntry
+	nil,                       // 26: fairshare.RenewReply.NewerEntry
+	nil,                       // 27: fairshare.WatchRequest.KnownEntry
+	(*Head)(nil),              // 28: fairshare.Head
+	(*Owner)(nil),             // 29: fairshare.Owner
+	(*SeedListRef)(nil),       // 30: fairshare.SeedListRef
+	(*Buckets)(nil),           // 31: fairshare.Buckets
+	(*Position)(nil),          // 32: fairshare.Position
+	(*Conclusion)(nil),        // 33: fairshare.Conclusion
+	(*Gap)(nil),               // 34: fairshare.Gap
 }
 var file_ledger_proto_depIdxs = []int32{
-	2,  // 0: fairshare.Lease.cell:type_name -> fairshare.Cell
+	3,  // 0: fairshare.Lease.cell:type_name -> fairshare.Cell
 	1,  // 1: fairshare.RenewRequest.lease:type_name -> fairshare.Lease
-	24, // 2: fairshare.RenewRequest.held:type_name -> fairshare.RenewRequest.HeldEntry
-	25, // 3: fairshare.RenewReply.newer:type_name -> fairshare.RenewReply.NewerEntry
-	26, // 4: fairshare.WatchRequest.known:type_name -> fairshare.WatchRequest.KnownEntry
-	14, // 5: fairshare.WatchReply.changed:type_name -> fairshare.Assignment
-	27, // 6: fairshare.Assignment.head:type_name -> fairshare.Head
-	28, // 7: fairshare.Assignment.owner:type_name -> fairshare.Owner
-	29, // 8: fairshare.Assignment.lists:type_name -> fairshare.SeedListRef
-	15, // 9: fairshare.Assignment.parts:type_name -> fairshare.PartRange
-	30, // 10: fairshare.PartRange.buckets:type_name -> fairshare.Buckets
-	19, // 11: fairshare.CommitRequest.commits:type_name -> fairshare.Commit
-	31, // 12: fairshare.Commit.position:type_name -> fairshare.Position
+	25, // 2: fairshare.RenewRequest.held:type_name -> fairshare.RenewRequest.HeldEntry
+	26, // 3: fairshare.RenewReply.newer:type_name -> fairshare.RenewReply.NewerEntry
+	27, // 4: fairshare.WatchRequest.known:type_name -> fairshare.WatchRequest.KnownEntry
+	15, // 5: fairshare.WatchReply.changed:type_name -> fairshare.Assignment
+	28, // 6: fairshare.Assignment.head:type_name -> fairshare.Head
+	29, // 7: fairshare.Assignment.owner:type_name -> fairshare.Owner
+	30, // 8: fairshare.Assignment.lists:type_name -> fairshare.SeedListRef
+	16, // 9: fairshare.Assignment.parts:type_name -> fairshare.PartRange
+	31, // 10: fairshare.PartRange.buckets:type_name -> fairshare.Buckets
+	20, // 11: fairshare.CommitRequest.commits:type_name -> fairshare.Commit
+	32, // 12: fairshare.Commit.position:type_name -> fairshare.Position
 	0,  // 13: fairshare.Commit.ending:type_name -> fairshare.Ending
-	32, // 14: fairshare.Commit.conclusion:type_name -> fairshare.Conclusion
-	21, // 15: fairshare.CommitReply.results:type_name -> fairshare.CommitResult
-	33, // 16: fairshare.CommitResult.gaps:type_name -> fairshare.Gap
-	23, // 17: fairshare.Recollections.crawls:type_name -> fairshare.Recollection
-	27, // 18: fairshare.Recollection.head:type_name -> fairshare.Head
-	27, // 19: fairshare.Recollection.last:type_name -> fairshare.Head
-	27, // 20: fairshare.Recollection.at_stop:type_name -> fairshare.Head
-	12, // 21: fairshare.RenewRequest.HeldEntry.value:type_name -> fairshare.AssignmentVersion
-	12, // 22: fairshare.WatchRequest.KnownEntry.value:type_name -> fairshare.AssignmentVersion
+	33, // 14: fairshare.Commit.conclusion:type_name -> fairshare.Conclusion
+	22, // 15: fairshare.CommitReply.results:type_name -> fairshare.CommitResult
+	34, // 16: fairshare.CommitResult.gaps:type_name -> fairshare.Gap
+	24, // 17: fairshare.Recollections.crawls:type_name -> fairshare.Recollection
+	28, // 18: fairshare.Recollection.head:type_name -> fairshare.Head
+	28, // 19: fairshare.Recollection.last:type_name -> fairshare.Head
+	28, // 20: fairshare.Recollection.at_stop:type_name -> fairshare.Head
+	13, // 21: fairshare.RenewRequest.HeldEntry.value:type_name -> fairshare.AssignmentVersion
+	13, // 22: fairshare.WatchRequest.KnownEntry.value:type_name -> fairshare.AssignmentVersion
 	23, // [23:23] is the sub-list for method output_type
 	23, // [23:23] is the sub-list for method input_type
 	23, // [23:23] is the sub-list for extension type_name
@@ -2040,7 +2115,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

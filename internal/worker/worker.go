@@ -190,6 +190,7 @@ func New(cfg Config, parts Parts) (*Worker, error) {
 		UserAgent: func(crawl string) string { return pipeline.UserAgent(cfg.Contact, crawl) }, Reserve: w.resources.Slots.Reserve,
 	})
 	rpc.RegisterLenderServer(parts.Server, w.lender)
+	rpc.RegisterJurorServer(parts.Server, coordinators.Juror())
 	rpc.RegisterInspectorServer(parts.Server, inspector{w.health.Store, frontiers, w.resources, semaphore.NewWeighted(1)})
 	return w, nil
 }

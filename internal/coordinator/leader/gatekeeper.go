@@ -65,7 +65,7 @@ func newGatekeeper(l *ledger.Ledger, term *ledger.Term, leases []*wire.LeaseReco
 	switch hosts, ok := ledger.Ask2(term.Ledger, (*rules.Hosts).Inherited, term.Term); {
 	case ok && !term.IsFirst():
 		k.gate.Inherit(hosts)
-	case ok && !starved: // Otherwise every host waits for every lease.
+	case ok && !starved && len(ledger.View(l, (*rules.Workers).Juries)) == 0: // Otherwise a permit may have outlasted a change of disks, and every host waits for every lease.
 		k.gate.InheritAcrossRestart(hosts)
 	}
 	k.gate.Barriers.Earlier = ledger.View(l, (*rules.Workers).LastPulse) // This term has yet to pulse.

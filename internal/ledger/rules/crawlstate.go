@@ -370,6 +370,7 @@ type crawlState struct {
 
 	recovery    *Recovery // from the loss of its holder until its next saved page
 	frozenUntil time.Time // see FrozenUntil
+	seized      time.Time // see Seized
 	loss        *Loss     // of the holder that its head still names
 }
 

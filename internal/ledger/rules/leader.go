@@ -121,12 +121,9 @@ func (l *leaseState) isOverdue(now time.Time) bool {
 	return !l.isStrained() && now.Sub(l.heard) >= timing.ShortTTL
 }
 
-// ExpireLeases ends leases that were silent for timing.LeaseTTL or more, and overdue ones that are unbeating. It returns their workers' names.
+// Silent returns the leases that were silent for timing.LeaseTTL or more, and overdue ones that are unbeating. They end unless they ride.
 // Only silence between from and to counts, which is a time in which writes got through, until the other workers are back.
-//
-// That is safe because a lease's clock starts when this State sees its renewal, which is
-// after the worker sent it, and because the expiry depends on that renewal being the last.
-func (s *Workers) ExpireLeases(t *Tx, from, to time.Time, unbeating map[string]bool) (workers []string) {
+func (s *Workers) Silent(from, to time.Time, unbeating []string) (leases []string) {
 	othersAreBack := s.workersAreBack(from, to, timing.SilentAfter)
 	for id, lease := range s.leases {
 		silent := to.Sub(lease.heard)
@@ -137,8 +134,20 @@ func (s *Workers) ExpireLeases(t *Tx, from, to time.Time, unbeating map[string]b
 		if failpoint.On("early-expiry") {
 			ttl /= 2
 		}
-		over := silent >= max(ttl, lease.patience) && (!lease.isStarved() || silent >= timing.StarvedTTL) || unbeating[id] && lease.isOverdue(to)
-		if over && len(workers) < leasesPerTxn {
+		if silent >= max(ttl, lease.patience) && (!lease.isStarved() || silent >= timing.StarvedTTL) || lease.isOverdue(to) && slices.Contains(unbeating, id) {
+			leases = append(leases, id)
+		}
+	}
+	return leases
+}
+
+// ExpireLeases ends the Silent leases that are unvouched, or cannot be riding. It returns their workers' names.
+//
+// That is safe because a lease's clock starts when this State sees its renewal, which is
+// after the worker sent it, and because the expiry depends on that renewal being the last.
+func (s *Workers) ExpireLeases(t *Tx, from, to time.Time, unbeating []string, unvouched ...string) (workers []string) {
+	for _, id := range s.Silent(from, to, unbeating) {
+		if lease := s.leases[id]; len(workers) < leasesPerTxn && (!s.mayRide(lease, to) || slices.Contains(unvouched, id)) {
 			t.depend(keyRenewal + id)
 			s.endLease(t, id)
 			workers = append(workers, lease.Lease.Name)

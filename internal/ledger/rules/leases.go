@@ -56,6 +56,7 @@ func (s *Workers) RenewReply(request *wire.RenewRequest, expired bool, now time.
 	} else if reply.Witnessed && lease.Lease.Strained%2 == 1 && s.backup.Has(lease.strainedAt) {
 		reply.TtlMs = timing.LeaseTTL.Milliseconds()
 	}
+	reply.Jury = s.juryFor(lease)
 	reply.Epoch, reply.FormerEndedMs = s.backup.epoch(), now.Sub(s.reloaded).Milliseconds()
 	reply.LeaderAddress, reply.LeaderEpoch = s.Leader()
 	reply.Removed, reply.Newer = s.outdated(request.Lease.Id, request.Held)

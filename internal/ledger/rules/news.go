@@ -37,6 +37,7 @@ func (s *Crawls) FrozenUntil(id string) time.Time {
 
 // noteHead compares a crawl's next head with the one that it has.
 func (s *Crawls) noteHead(now time.Time, c *crawlState, head *wire.Head) {
+	s.noteSeizure(now, c, head)
 	if c.head == nil || head == nil {
 		return
 	}

@@ -25,6 +25,9 @@ type Workers struct {
 	reloaded  time.Time // see Reloaded
 	pulsed    time.Time // when this coordinator learned of the latest pulse
 
+	jury        *wire.Jury
+	juryChanged time.Time // when this coordinator learned of it
+
 	holdings map[string]*holding // by lease
 	orphans  map[string]bool
 	newest   []*leaseState // the newest lease of each worker's name, by name
@@ -67,6 +70,7 @@ const (
 	keyEnded     = "ended/"     // + lease: its least age, if any; so that a late first renewal cannot bring it back
 	keyLeader    = "leader/"    // wire.LeaderRecord
 	keyPulse     = kv.CensusKey // kv.Census; the leader writes it to learn that writes work
+	keyJury      = "jury/"      // wire.Jury
 	keyRenderers = "renderers/" // it exists once the cluster has had a renderer
 )
 
@@ -90,6 +94,10 @@ var workerKinds = []kind{
 	{
 		prefix: keyPulse, local: true,
 		apply: func(s *State, c *change) { s.Workers.pulsed = c.now },
+	},
+	{
+		prefix: keyJury, value: message[wire.Jury],
+		apply: func(s *State, c *change) { s.Workers.jury, s.Workers.juryChanged = as[wire.Jury](c), c.now },
 	},
 	{prefix: keyRenderers},
 }
@@ -201,6 +209,9 @@ func (s *Workers) noteLoss(now time.Time, lease *leaseState) {
 		c.loss, loss.heads[id] = loss, c.head
 		if c.head.Slow && now.Sub(lease.heard) >= timing.ShortTTL {
 			c.frozenUntil = lease.heard.Add(timing.LeaseTTL)
+			if lease.heard.Equal(s.reloaded) && len(s.Juries()) > 0 { // It may have frozen at the end of a ride.
+				c.frozenUntil = now.Add(timing.LeaseTTL - timing.ShortTTL)
+			}
 		}
 		if c.recovery == nil {
 			c.recovery = &Recovery{Crawl: c.whole().id, Worker: lease.Lease.Name, From: lease.heard}

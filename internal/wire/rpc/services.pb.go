@@ -865,6 +865,7 @@ func (x *Standing) GetWaitingFor() string {
 type QuietRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Leases        []string               `protobuf:"bytes,1,rep,name=leases,proto3" json:"leases,omitempty"`
+	Juror         string                 `protobuf:"bytes,2,opt,name=juror,proto3" json:"juror,omitempty"` // if set, the coordinator passes the question on to this address
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -904,6 +905,13 @@ func (x *QuietRequest) GetLeases() []string {
 		return x.Leases
 	}
 	return nil
+}
+
+func (x *QuietRequest) GetJuror() string {
+	if x != nil {
+		return x.Juror
+	}
+	return ""
 }
 
 type QuietReply struct {
@@ -1156,9 +1164,10 @@ const file_rpc_services_proto_rawDesc = "" +
 	"\x06in_use\x18\x03 \x01(\x01R\x05inUse\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\tR\x05limit\x12\x1f\n" +
 	"\vwaiting_for\x18\x05 \x01(\tR\n" +
-	"waitingFor\"&\n" +
+	"waitingFor\"<\n" +
 	"\fQuietRequest\x12\x16\n" +
-	"\x06leases\x18\x01 \x03(\tR\x06leases\">\n" +
+	"\x06leases\x18\x01 \x03(\tR\x06leases\x12\x14\n" +
+	"\x05juror\x18\x02 \x01(\tR\x05juror\">\n" +
 	"\n" +
 	"QuietReply\x12\x19\n" +
 	"\bquiet_ns\x18\x01 \x03(\x03R\aquietNs\x12\x15\n" +
@@ -1214,7 +1223,10 @@ const file_rpc_services_proto_rawDesc = "" +
 	"\vAwaitOrders\x12\x1d.fairshare.AwaitOrdersRequest\x1a\x1b.fairshare.AwaitOrdersReply\x124\n" +
 	"\x04Copy\x12\x16.fairshare.CopyRequest\x1a\x14.fairshare.CopyReply\x12@\n" +
 	"\bReadCopy\x12\x1a.fairshare.ReadCopyRequest\x1a\x18.fairshare.ReadCopyReply\x125\n" +
-	"\x05Adopt\x12\x15.fairshare.PartReport\x1a\x15.fairshare.PartAnswer2F\n" +
+	"\x05Adopt\x12\x15.fairshare.PartReport\x1a\x15.fairshare.PartAnswer2{\n" +
+	"\x05Juror\x125\n" +
+	"\x05Vouch\x12\x16.fairshare.BeatRequest\x1a\x14.fairshare.BeatReply\x12;\n" +
+	"\tUnvouched\x12\x17.fairshare.QuietRequest\x1a\x15.fairshare.QuietReply2F\n" +
 	"\bRenderer\x12:\n" +
 	"\x06Render\x12\x14.fairshare.RenderJob\x1a\x16.fairshare.RenderReply(\x010\x012\x89\x01\n" +
 	"\tInspector\x12=\n" +
@@ -1358,49 +1370,53 @@ var file_rpc_services_proto_depIdxs = []int32{
 	46, // 39: fairshare.Lender.Copy:input_type -> fairshare.CopyRequest
 	47, // 40: fairshare.Lender.ReadCopy:input_type -> fairshare.ReadCopyRequest
 	48, // 41: fairshare.Lender.Adopt:input_type -> fairshare.PartReport
-	49, // 42: fairshare.Renderer.Render:input_type -> fairshare.RenderJob
-	50, // 43: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
-	51, // 44: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
-	19, // 45: fairshare.Courier.Relay:input_type -> fairshare.RelayRequest
-	52, // 46: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
-	53, // 47: fairshare.Ledger.Beat:output_type -> fairshare.BeatReply
-	18, // 48: fairshare.Ledger.Quiet:output_type -> fairshare.QuietReply
-	54, // 49: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
-	55, // 50: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
-	56, // 51: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
-	57, // 52: fairshare.Ledger.Holder:output_type -> fairshare.HolderReply
-	58, // 53: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
-	59, // 54: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
-	60, // 55: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
-	61, // 56: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
-	62, // 57: fairshare.Ledger.Hold:output_type -> fairshare.HoldReply
-	63, // 58: fairshare.Ledger.Announce:output_type -> fairshare.AnnounceReply
-	64, // 59: fairshare.Ledger.Locate:output_type -> fairshare.Manifest
-	65, // 60: fairshare.Ledger.LocateCollection:output_type -> fairshare.CollectionManifest
-	11, // 61: fairshare.Ledger.Collect:output_type -> fairshare.CollectReply
-	7,  // 62: fairshare.Witness.Doubt:output_type -> fairshare.DoubtReply
-	9,  // 63: fairshare.Witness.Lease:output_type -> fairshare.LeaseLeftReply
-	40, // 64: fairshare.Witness.Recall:output_type -> fairshare.Recollections
-	66, // 65: fairshare.Leader.Report:output_type -> fairshare.Grants
-	67, // 66: fairshare.Leader.Gate:output_type -> fairshare.GateReply
-	5,  // 67: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
-	62, // 68: fairshare.Leader.Hold:output_type -> fairshare.HoldReply
-	63, // 69: fairshare.Leader.Announce:output_type -> fairshare.AnnounceReply
-	68, // 70: fairshare.Leader.Work:output_type -> fairshare.WorkReply
-	69, // 71: fairshare.Leader.SearchWork:output_type -> fairshare.SearchWorkReply
-	13, // 72: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
-	70, // 73: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
-	1,  // 74: fairshare.Lender.AwaitVisit:output_type -> fairshare.AwaitVisitReply
-	3,  // 75: fairshare.Lender.AwaitOrders:output_type -> fairshare.AwaitOrdersReply
-	71, // 76: fairshare.Lender.Copy:output_type -> fairshare.CopyReply
-	72, // 77: fairshare.Lender.ReadCopy:output_type -> fairshare.ReadCopyReply
-	73, // 78: fairshare.Lender.Adopt:output_type -> fairshare.PartAnswer
-	74, // 79: fairshare.Renderer.Render:output_type -> fairshare.RenderReply
-	75, // 80: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
-	76, // 81: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
-	20, // 82: fairshare.Courier.Relay:output_type -> fairshare.RelayReply
-	46, // [46:83] is the sub-list for method output_type
-	9,  // [9:46] is the sub-list for method input_type
+	28, // 42: fairshare.Juror.Vouch:input_type -> fairshare.BeatRequest
+	17, // 43: fairshare.Juror.Unvouched:input_type -> fairshare.QuietRequest
+	49, // 44: fairshare.Renderer.Render:input_type -> fairshare.RenderJob
+	50, // 45: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
+	51, // 46: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
+	19, // 47: fairshare.Courier.Relay:input_type -> fairshare.RelayRequest
+	52, // 48: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
+	53, // 49: fairshare.Ledger.Beat:output_type -> fairshare.BeatReply
+	18, // 50: fairshare.Ledger.Quiet:output_type -> fairshare.QuietReply
+	54, // 51: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
+	55, // 52: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
+	56, // 53: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
+	57, // 54: fairshare.Ledger.Holder:output_type -> fairshare.HolderReply
+	58, // 55: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
+	59, // 56: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
+	60, // 57: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
+	61, // 58: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
+	62, // 59: fairshare.Ledger.Hold:output_type -> fairshare.HoldReply
+	63, // 60: fairshare.Ledger.Announce:output_type -> fairshare.AnnounceReply
+	64, // 61: fairshare.Ledger.Locate:output_type -> fairshare.Manifest
+	65, // 62: fairshare.Ledger.LocateCollection:output_type -> fairshare.CollectionManifest
+	11, // 63: fairshare.Ledger.Collect:output_type -> fairshare.CollectReply
+	7,  // 64: fairshare.Witness.Doubt:output_type -> fairshare.DoubtReply
+	9,  // 65: fairshare.Witness.Lease:output_type -> fairshare.LeaseLeftReply
+	40, // 66: fairshare.Witness.Recall:output_type -> fairshare.Recollections
+	66, // 67: fairshare.Leader.Report:output_type -> fairshare.Grants
+	67, // 68: fairshare.Leader.Gate:output_type -> fairshare.GateReply
+	5,  // 69: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
+	62, // 70: fairshare.Leader.Hold:output_type -> fairshare.HoldReply
+	63, // 71: fairshare.Leader.Announce:output_type -> fairshare.AnnounceReply
+	68, // 72: fairshare.Leader.Work:output_type -> fairshare.WorkReply
+	69, // 73: fairshare.Leader.SearchWork:output_type -> fairshare.SearchWorkReply
+	13, // 74: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
+	70, // 75: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
+	1,  // 76: fairshare.Lender.AwaitVisit:output_type -> fairshare.AwaitVisitReply
+	3,  // 77: fairshare.Lender.AwaitOrders:output_type -> fairshare.AwaitOrdersReply
+	71, // 78: fairshare.Lender.Copy:output_type -> fairshare.CopyReply
+	72, // 79: fairshare.Lender.ReadCopy:output_type -> fairshare.ReadCopyReply
+	73, // 80: fairshare.Lender.Adopt:output_type -> fairshare.PartAnswer
+	53, // 81: fairshare.Juror.Vouch:output_type -> fairshare.BeatReply
+	18, // 82: fairshare.Juror.Unvouched:output_type -> fairshare.QuietReply
+	74, // 83: fairshare.Renderer.Render:output_type -> fairshare.RenderReply
+	75, // 84: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
+	76, // 85: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
+	20, // 86: fairshare.Courier.Relay:output_type -> fairshare.RelayReply
+	48, // [48:87] is the sub-list for method output_type
+	9,  // [9:48] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
 	9,  // [9:9] is the sub-list for extension extendee
 	0,  // [0:9] is the sub-list for field type_name
@@ -1419,7 +1435,7 @@ func file_rpc_services_proto_init() {
 			NumEnums:      0,
 			NumMessages:   26,
 			NumExtensions: 0,
-			NumServices:   7,
+			NumServices:   8,
 		},
 		GoTypes:           file_rpc_services_proto_goTypes,
 		DependencyIndexes: file_rpc_services_proto_depIdxs,

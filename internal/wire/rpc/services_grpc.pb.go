@@ -1576,6 +1576,152 @@ var Lender_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
+	Juror_Vouch_FullMethodName     = "/fairshare.Juror/Vouch"
+	Juror_Unvouched_FullMethodName = "/fairshare.Juror/Unvouched"
+)
+
+// JurorClient is the client API for Juror service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// Juror is served by every worker: see package jury.
+type JurorClient interface {
+	// Vouch fails unless most coordinators have just turned this worker away.
+	Vouch(ctx context.Context, in *wire.BeatRequest, opts ...grpc.CallOption) (*wire.BeatReply, error)
+	// Unvouched says for how long it has not vouched for each lease.
+	Unvouched(ctx context.Context, in *QuietRequest, opts ...grpc.CallOption) (*QuietReply, error)
+}
+
+type jurorClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewJurorClient(cc grpc.ClientConnInterface) JurorClient {
+	return &jurorClient{cc}
+}
+
+func (c *jurorClient) Vouch(ctx context.Context, in *wire.BeatRequest, opts ...grpc.CallOption) (*wire.BeatReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.BeatReply)
+	err := c.cc.Invoke(ctx, Juror_Vouch_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *jurorClient) Unvouched(ctx context.Context, in *QuietRequest, opts ...grpc.CallOption) (*QuietReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(QuietReply)
+	err := c.cc.Invoke(ctx, Juror_Unvouched_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// JurorServer is the server API for Juror service.
+// All implementations should embed UnimplementedJurorServer
+// for forward compatibility.
+//
+// Juror is served by every worker: see package jury.
+type JurorServer interface {
+	// Vouch fails unless most coordinators have just turned this worker away.
+	Vouch(context.Context, *wire.BeatRequest) (*wire.BeatReply, error)
+	// Unvouched says for how long it has not vouched for each lease.
+	Unvouched(context.Context, *QuietRequest) (*QuietReply, error)
+}
+
+// UnimplementedJurorServer should be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedJurorServer struct{}
+
+func (UnimplementedJurorServer) Vouch(context.Context, *wire.BeatRequest) (*wire.BeatReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Vouch not implemented")
+}
+func (UnimplementedJurorServer) Unvouched(context.Context, *QuietRequest) (*QuietReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Unvouched not implemented")
+}
+func (UnimplementedJurorServer) testEmbeddedByValue() {}
+
+// UnsafeJurorServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to JurorServer will
+// result in compilation errors.
+type UnsafeJurorServer interface {
+	mustEmbedUnimplementedJurorServer()
+}
+
+func RegisterJurorServer(s grpc.ServiceRegistrar, srv JurorServer) {
+	// If the following call panics, it indicates UnimplementedJurorServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&Juror_ServiceDesc, srv)
+}
+
+func _Juror_Vouch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.BeatRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(JurorServer).Vouch(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Juror_Vouch_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(JurorServer).Vouch(ctx, req.(*wire.BeatRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Juror_Unvouched_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(QuietRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(JurorServer).Unvouched(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Juror_Unvouched_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(JurorServer).Unvouched(ctx, req.(*QuietRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// Juror_ServiceDesc is the grpc.ServiceDesc for Juror service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var Juror_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "fairshare.Juror",
+	HandlerType: (*JurorServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Vouch",
+			Handler:    _Juror_Vouch_Handler,
+		},
+		{
+			MethodName: "Unvouched",
+			Handler:    _Juror_Unvouched_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
+	Metadata: "rpc/services.proto",
+}
+
+const (
 	Renderer_Render_FullMethodName = "/fairshare.Renderer/Render"
 )
 

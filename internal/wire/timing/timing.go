@@ -28,6 +28,10 @@ const (
 	LenderBeatsBelow = ShortTTL - ClockMargin - BeatEvery
 	// BeatEvery is the least time between two beats.
 	BeatEvery = RenewEvery / 2
+	// LateAfter is the age of its last renewal at which a worker beats, however long its lease is, so that it can serve as a juror.
+	LateAfter = RenewEvery + StrainedAfter
+	// RideFor is how long after its last renewal a jury can keep a worker fetching. It is also how long the ledger waits for a jury that it cannot ask.
+	RideFor = 4 * LeaseTTL
 	// StrainedAfter is the delay of a timer, or of a beat, after which a worker asks for the long lease.
 	StrainedAfter = 150 * time.Millisecond
 	// SlowRequest is the mean time of a crawl's requests from which some outlast a short lease if their worker freezes.

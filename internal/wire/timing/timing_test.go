@@ -16,6 +16,8 @@ func TestDeadlinesAreInOrder(t *testing.T) {
 		{SilentAfter, ShortTTL, "new crawls wait on a dead worker until its short lease ends"},
 		{2 * BeatEvery, BeatBelow, "two lost beats abort every open request"},
 		{BeatBelow, ShortTTL - ClockMargin - RenewEvery, "a worker beats although its renewals are in time"},
+		{LateAfter, ShortTTL - 2*ClockMargin, "requests cease to begin before any juror has missed the coordinators"},
+		{StarvedTTL, RideFor, "a starved worker's lease ends while its permit lasts"},
 		{RenewTimeout, LeaseTTL - ClockMargin, "a renewal is awaited after it has become useless"},
 
 		{ExchangeEvery, BorrowerStopsAfter, "a healthy borrower stops between two exchanges"},

@@ -10,6 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -17,15 +20,11 @@ import (
 	"github.com/harborlight/fairshare/internal/wire/timing"
 )
 
-// keepBeating beats whenever the permit runs low, until the session ends. It goes on after
+// keepBeating beats whenever the permit runs low or a renewal is late, until the session ends. It goes on after
 // the permit has run out, so that the lease outlasts a time without a ledger.
 func (s *Session) keepBeating(held Assignments) {
 	for s.ctx.Err() == nil {
-		low := timing.BeatBelow
-		if s.lending.standsAt(time.Now()) { // Its borrowers get what is left, and need time to come back for more.
-			low = timing.LenderBeatsBelow
-		}
-		pause := s.permit.Leeway().Left() - low
+		pause := min(s.permit.Leeway().Left()-s.lowPermit(), time.Until(s.RenewedAt().Add(timing.LateAfter)))
 		if pause <= 0 {
 			s.beat(held)
 			pause = timing.BeatEvery
@@ -38,10 +37,17 @@ func (s *Session) keepBeating(held Assignments) {
 	}
 }
 
+func (s *Session) lowPermit() time.Duration {
+	if s.lending.standsAt(time.Now()) { // Its borrowers get what is left, and need time to come back for more.
+		return timing.LenderBeatsBelow
+	}
+	return timing.BeatBelow
+}
+
 func (s *Session) beat(held Assignments) {
 	sent, last := time.Now(), s.latest.Load()
 	open := wait.Earliest(sent.Add(timing.ShortTTL), last.sent.Add(timing.LeaseTTL)).Add(-timing.ClockMargin)
-	var answers atomic.Int32
+	var answers, refusals atomic.Int32
 	for _, address := range last.reply.Coordinators {
 		go func() {
 			ctx, cancel := context.WithTimeout(s.ctx, timing.ShortTTL)
@@ -51,13 +57,18 @@ func (s *Session) beat(held Assignments) {
 			if failpoint.On("beat-without-quorum") {
 				quorum = 1
 			}
+			// Silence is more often a cut than a restart, and then the ledger should not have to wait for a jury.
+			if status.Code(err) == codes.Unavailable && int(refusals.Add(1)) == quorum {
+				s.client.juror.noteTurnedAway()
+				s.ride(held, last)
+			}
 			if err != nil || int(answers.Add(1)) != quorum {
 				return
 			}
 			if timing.Strains(time.Since(sent)) {
 				s.Strain()
 			}
-			if last.reply.Witnessed && s.permit.prolong(open) {
+			if last.reply.Witnessed && s.permit.prolong(Leeway{Open: open}) {
 				held.Resume()
 			}
 		}()

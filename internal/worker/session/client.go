@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire/jury"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 	"github.com/harborlight/fairshare/internal/wire/timing"
 )
@@ -29,6 +30,7 @@ type Client struct {
 	log          *slog.Logger
 	coordinators []coordinator
 	retryAfters  retryAfters
+	juror        juror
 	strained     declaration
 	starved      declaration
 	advertised   atomic.Pointer[string]
@@ -55,6 +57,7 @@ func NewClient(network rpc.Network, apiAddresses []string, log *slog.Logger) (*C
 	}
 	c := &Client{
 		network: network, log: log, current: choice(rand.N(len(apiAddresses))),
+		juror:       juror{vouched: jury.NewMemory(time.Now())},
 		retryAfters: retryAfters{news: wait.NewSignal(), until: map[string]time.Time{}},
 	}
 	for _, api := range apiAddresses {

@@ -61,19 +61,22 @@ func (p *Permit) renew(l Leeway) (lapsed, stopped bool) {
 	return p.setLocked(l, !p.holdLocked()), stopped
 }
 
-// prolong lets requests stay open for longer, unless the permit has run out. It reports whether they may begin again by that.
-func (p *Permit) prolong(open time.Time) (resumed bool) {
+// prolong moves those of the permit's ends that have not passed, and never shortens it. It reports whether requests may begin again by that.
+func (p *Permit) prolong(l Leeway) (resumed bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !open.After(p.leeway.Open) {
-		return false
-	}
 	if !p.holdLocked() {
 		p.cancel()
 		return false
 	}
+	if l.Begin.Before(p.leeway.Begin) || !time.Now().Before(p.leeway.Begin) {
+		l.Begin = p.leeway.Begin
+	}
+	if l.Open.Before(p.leeway.Open) {
+		l.Open = p.leeway.Open
+	}
 	stopped := !p.leeway.MayBegin()
-	p.setLocked(Leeway{p.leeway.Begin, open}, false)
+	p.setLocked(l, false)
 	return stopped && p.leeway.MayBegin()
 }
 

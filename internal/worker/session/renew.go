@@ -146,7 +146,7 @@ func (s *Session) renew(ch choice, first bool, held Assignments, outcomes chan<-
 	defer cancel()
 	lease := &wire.Lease{
 		Id: s.lease, Name: s.cfg.Name, Rack: s.cfg.Rack, Address: s.cfg.Address,
-		Slots: int32(s.cfg.Slots), MaxCrawls: int32(s.cfg.MaxCrawls), Cell: s.cfg.Cell, Lending: s.lending.declare(time.Now()),
+		Slots: int32(s.cfg.Slots), MaxCrawls: int32(s.cfg.MaxCrawls), Cell: s.cfg.Cell, Juror: s.cfg.Cell == nil, Lending: s.lending.declare(time.Now()),
 		Draining: s.draining.Load() || s.cfg.Cell != nil || s.beganOutOfTouch && s.cfg.OutOfTouch(),
 	}
 	r := renewal{choice: ch, sent: time.Now(), ttl: s.reliableTTL()}
@@ -172,6 +172,7 @@ func (s *Session) extend(r renewal, held Assignments) {
 		r.reply.Generation, r.generationSince = earlier.reply.Generation, earlier.generationSince
 	}
 	s.latest.Store(&r)
+	s.client.juror.turnedAway.Store(nil)
 	// A restored ledger cannot tell whether the lease had expired, and the gate had given its hosts to others.
 	formerEnded := time.Now().Add(-time.Duration(r.reply.FormerEndedMs) * time.Millisecond)
 	if r.reply.Epoch != earlier.reply.Epoch && formerEnded.After(s.permit.Leeway().Open) && !failpoint.On("no-surrender") {

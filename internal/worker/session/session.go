@@ -7,8 +7,9 @@
 // The rule that everything else rests on is this: a worker has no request open at any site
 // when the leader could give its crawls to another. Each renewal extends the session's
 // [Permit], counting from when it was sent, and when the permit runs out it cuts the
-// requests short. Beats keep it through an election (beat.go). A renewal also names the assignments that it does not cover, so even a
-// worker that can do nothing but renew obeys a change at once, and one that cannot renew begins no request after 2 s.
+// requests short. Beats keep it through an election (beat.go), and a jury through a restart of the coordinators (ride.go).
+// A renewal also names the assignments that it does not cover, so even a
+// worker that can do nothing but renew obeys a change at once, and one that cannot renew begins no request after 2 s, unless it rides.
 //
 // Calls go one of two ways. Any coordinator serves the ledger, and a [Client], which
 // outlasts sessions, picks one that answers. Only the leader divides slots and hosts, and
@@ -65,6 +66,7 @@ type Session struct {
 	joined   chan struct{} // closed by the first renewal
 	renewNow wait.Signal
 	latest   atomic.Pointer[renewal] // of those that were answered
+	riddenOn atomic.Pointer[renewal] // the latest that a ride has followed
 	draining atomic.Bool
 
 	beganOutOfTouch bool

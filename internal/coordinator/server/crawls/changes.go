@@ -149,8 +149,10 @@ func (s *Service) changeState(ctx context.Context, caller httpapi.Caller, id str
 		return api.Crawl{}, conflict
 	}
 	s.cfg.Ledger.RestOnCrawl(caller.Call, id)
-	awaitStop(ctx, c)
-	return c, err
+	if err != nil {
+		return c, err
+	}
+	return c, s.awaitStop(ctx, c)
 }
 
 // awaitingHolder returns a write that also waits until the crawl's requests follow it.
@@ -160,6 +162,7 @@ func (s *Service) awaitingHolder(do write) write {
 		if before == nil {
 			before = []rules.Holding{{}}
 		}
+		seized := ledger.Ask(s.cfg.Ledger, (*rules.Crawls).Seized, id)
 		c, err := do(ctx, call, id, key)
 		if err != nil || failpoint.On("unawaited-change") {
 			return c, err
@@ -167,17 +170,26 @@ func (s *Service) awaitingHolder(do write) write {
 		if crawl.State(c.Record.State) == crawl.Cancelled {
 			before[0].Token++ // cancelling raises it, to fence the holder
 		}
-		ctx, cancel := context.WithTimeout(ctx, timing.AwaitHolderFor)
+		written := time.Now()
+		asking, cancel := context.WithTimeout(ctx, timing.AwaitHolderFor)
 		defer cancel()
 		// Under another token, the holder that we know is not the one that matters.
 		replaced := func(part rules.Holding) bool {
 			return ledger.Ask(s.cfg.Ledger, (*rules.Crawls).Holding, string(part.Partition)).Token != part.Token
 		}
-		if c.Head.Token != before[0].Token || slices.ContainsFunc(before[1:], replaced) || !s.holdersConfirm(ctx, before, c) {
-			<-ctx.Done() // even a dead holder may have borrowers
+		if c.Head.Token != before[0].Token || slices.ContainsFunc(before[1:], replaced) || !s.holdersConfirm(asking, before, c) {
+			return c, s.outwaitHolder(ctx, written)
 		}
-		return c, nil
+		return c, s.outwaitHolder(ctx, seized) // a former one
 	}
+}
+
+// outwaitHolder returns once a holder that cannot be asked follows what was written by then. Even a dead holder may have borrowers.
+func (s *Service) outwaitHolder(ctx context.Context, written time.Time) error {
+	if left := time.Until(written.Add(timing.AwaitHolderFor)); left > 0 && !wait.Sleep(ctx, left) {
+		return ledger.ErrUnavailable
+	}
+	return s.cfg.Ledger.AwaitRides(ctx, written)
 }
 
 // holdersConfirm reports whether the holders of a crawl's partitions say in time that they follow c. A root makes no requests, and is not asked.
@@ -197,8 +209,9 @@ func (s *Service) holdersConfirm(ctx context.Context, holdings []rules.Holding, 
 
 // awaitStop holds back the answer to a repeated cancel. It may be the first answer that
 // the user gets, and the ledger no longer says which worker to ask.
-func awaitStop(ctx context.Context, c api.Crawl) {
+func (s *Service) awaitStop(ctx context.Context, c api.Crawl) error {
 	if c.State == crawl.Cancelled && c.StartedAt != nil && time.Since(*c.FinishedAt) < recentCancel && !failpoint.On("unawaited-stop") {
-		wait.Sleep(ctx, timing.AwaitHolderFor)
+		return s.outwaitHolder(ctx, time.Now())
 	}
+	return nil
 }
