@@ -60,6 +60,7 @@ func plantedBugs() map[string][]string {
 		"leases expire early":                                       {"early-expiry"},
 		"a beat that one coordinator has answered counts":           {"beat-without-quorum"},
 		"one coordinator's word ends a short lease":                 {"expiry-without-quorum"},
+		"the ledger does not ask the jury":                          {"unasked-jury"},
 		"the reaper counts an outage as silence":                    {"outage-as-silence"},
 		"retries do not back off":                                   {"no-backoff"},
 		"a new gate does not wait to relearn":                       {"no-relearning"},
