@@ -111,6 +111,11 @@ func (c Coverage) Covers(depth uint32, later *wire.Reach, laterDepth uint32) boo
 	return !c.outside || !narrower && !lacksAny(own.GetInclude(), later.Include)
 }
 
+// IsRunOf reports whether the crawl had only_new, and the seeds of a later one.
+func (c Coverage) IsRunOf(later *wire.Reach) bool {
+	return c.reach.GetOnlyNew() && c.reach.Seeds == later.Seeds
+}
+
 // GoesDeeperThan compares max_depth.
 func (c Coverage) GoesDeeperThan(later *wire.Reach) bool {
 	return c.reach.GetMaxDepth() > later.MaxDepth

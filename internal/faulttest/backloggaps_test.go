@@ -66,7 +66,7 @@ func TestARunWarnsOnceIfItsBacklogMayBeIncomplete(t *testing.T) {
 	}
 }
 
-// No saved page shows these links, so only the crawl that leaves can tell of them.
+// No saved page shows these links, so only the backlog's claims can tell of them.
 func TestLinksThatASeedsScriptWroteComeBackWhenTheRunThatSavedThemLeaves(t *testing.T) {
 	t.Parallel()
 	for _, how := range []string{"deleted", "moved"} {
@@ -90,11 +90,9 @@ func TestLinksThatASeedsScriptWroteComeBackWhenTheRunThatSavedThemLeaves(t *test
 				if c := n.crawl(o, watch); !warnsOfBacklogGaps(c) {
 					n.Errorf("the run warns %+v", c.Warnings)
 				}
-				var breach error
-				if n.timesAsked(o, "/story/20") == 0 {
-					breach = fmt.Errorf("the run has not asked for %s", o.url("/story/20"))
-				}
-				knownbug.Shows(t, "2042", breach)
+				n.wantAskedFor(o, "/story/20", true)
+				n.crawl(o, watch)
+				n.wantAskedFor(o, "/story/20", false)
 			})
 		})
 	}
@@ -102,31 +100,30 @@ func TestLinksThatASeedsScriptWroteComeBackWhenTheRunThatSavedThemLeaves(t *test
 
 func TestAShallowWatchKeepsItsPagesWhenADeeperCrawlIsDeleted(t *testing.T) {
 	t.Parallel()
-	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
-		const watch = onlyNew + `, "scope": {"max_depth": 1}`
-		o := n.open(outlet{listed: 2, special: map[string][2]string{}})
-		n.crawl(o, watch)
-		n.links(o, "/archive", "/year")
-		n.links(o, "/year", "/story/1", "/story/2", "/story/90")
-		var deep api.Crawl
-		n.call("POST /v1/crawls", fmt.Sprintf(`{"seeds": [%q], "collection": "news"}`, o.url("/archive")), &deep)
-		n.ended(deep)
-		n.edit(func() { o.articles = 2 })
-		n.crawl(o, watch)
-		n.crawl(o, watch)
-		n.wantAskedFor(o, "/story/1", false)
-		n.edit(func() { o.articles = 6 })
-		n.delete(deep)
-		if c := n.crawl(o, watch); !warnsOfBacklogGaps(c) {
-			n.Errorf("the run warns %+v", c.Warnings)
-		}
-		n.wantAskedFor(o, "/story/90", false)
-		var breach error
-		if n.timesAsked(o, "/story/1") == 0 {
-			breach = fmt.Errorf("the run has not asked for %s", o.url("/story/1"))
-		}
-		knownbug.Shows(t, "2042", breach)
-	})
+	for _, scripted := range []bool{false, true} {
+		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+			n.startRenderer()
+			const watch = onlyNew + `, "render": "all", "scope": {"max_depth": 1}`
+			o := n.open(outlet{listed: 2, scripted: scripted, special: map[string][2]string{}})
+			n.crawl(o, watch)
+			n.links(o, "/archive", "/year")
+			n.links(o, "/year", "/story/1", "/story/2", "/story/90")
+			var deep api.Crawl
+			n.call("POST /v1/crawls", fmt.Sprintf(`{"seeds": [%q], "collection": "news"}`, o.url("/archive")), &deep)
+			n.ended(deep)
+			n.edit(func() { o.articles = 2 })
+			n.crawl(o, watch)
+			n.crawl(o, watch)
+			n.wantAskedFor(o, "/story/1", false)
+			n.edit(func() { o.articles = 6 })
+			n.delete(deep)
+			if c := n.crawl(o, watch); !warnsOfBacklogGaps(c) {
+				n.Errorf("the run warns %+v", c.Warnings)
+			}
+			n.wantAskedFor(o, "/story/90", false)
+			n.awaitCaptures(o.url("/story/1"), 1)
+		})
+	}
 }
 
 func TestLinksThatASeedsScriptWroteOutlastTheLossOfTheBacklog(t *testing.T) {
@@ -198,4 +195,32 @@ func TestAWatchDoesNotFetchWithdrawnPagesThatItNeverFound(t *testing.T) {
 		n.crawl(o, onlyNew)
 		n.wantAskedFor(o, "/story/90", false)
 	})
+}
+
+func TestAWatchDoesNotFetchAgainWhatOnlyDeletedRunsKnewOf(t *testing.T) {
+	t.Parallel()
+	for _, order := range []string{"both at once", "the finder first", "the finder before the save"} {
+		t.Run(order, func(t *testing.T) {
+			inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+				o := n.openWithSection(0)
+				n.links(o, "/", stories(1, 20)...)
+				finder := n.crawl(o, cutShort)
+				n.links(o, "/")
+				if time.Sleep(time.Minute); order == "the finder before the save" {
+					n.delete(finder)
+				}
+				saver := n.crawl(o, onlyNew)
+				n.wantAskedFor(o, "/story/20", true)
+				if time.Sleep(time.Minute); order == "the finder first" {
+					n.delete(finder)
+					n.crawl(o, onlyNew)
+				}
+				if n.delete(saver); order == "both at once" {
+					n.delete(finder)
+				}
+				n.crawl(o, onlyNew)
+				n.wantAskedFor(o, "/story/20", false)
+			})
+		})
+	}
 }

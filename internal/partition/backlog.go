@@ -55,7 +55,9 @@ func entryOfHeld(page *wire.HeldPage) crawl.Entry {
 	return crawl.Entry{URL: page.Url, Path: page.Path, Depth: page.Depth, Seed: page.Seed}
 }
 
-func (a *watchBacklog) size() int { return a.bytes + a.notes.bytes + a.rounds.size() }
+func (a *watchBacklog) size() int {
+	return a.bytes + a.notes.bytes + a.notes.skippedBytes + a.rounds.size()
+}
 
 func (a *watchBacklog) all() (pages []*wire.HeldPage) {
 	for _, host := range a.hosts {

@@ -21,6 +21,7 @@ func (p *results) takeFromCollection(result *wire.Result) {
 	if p.noteNeeds(result.Needs); result.SearchesOn {
 		p.backlog.notes.miss()
 	}
+	p.backlog.notes.skip(result.Skipped)
 	for _, left := range result.Leftovers {
 		page := EntryOf(left.Page).InCharset(left.Found.Charset)
 		p.counts.Mends = p.counts.Mends || left.Found.Scripts != 0 || hasEmbed(page, left.Found.Links)

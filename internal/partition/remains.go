@@ -19,9 +19,12 @@ import (
 type backlogNotes struct {
 	dropped   []*wire.HeldPage
 	settled   []uint64
-	committed [2]int // of each
+	skipped   []*wire.HeldPage
+	committed [3]int // of each
 	bytes     int
 	unsaved   wire.Unsaved
+
+	skippedBytes int // they have room of their own, so that they push out no link that is unsaved
 
 	open  *wire.HeldPage // the page of the last dropped links, which are not in dropped yet
 	links crawl.LinksBuilder
@@ -36,8 +39,9 @@ func (n *backlogNotes) restore(position *wire.Position, log []*wire.LogEntry) {
 			n.dropped, n.bytes = append(n.dropped, page), n.bytes+sizeOfHeld(page)
 		}
 		n.settled = append(n.settled, entry.BacklogNotes.GetSettled()...)
+		n.skip(entry.BacklogNotes.GetSkipped())
 	}
-	n.committed, n.bytes = [2]int{len(n.dropped), len(n.settled)}, n.bytes+8*len(n.settled)
+	n.committed, n.bytes = [3]int{len(n.dropped), len(n.settled), len(n.skipped)}, n.bytes+8*len(n.settled)
 }
 
 func (n *backlogNotes) miss() {
@@ -89,13 +93,22 @@ func (n *backlogNotes) settle(keys []backlogs.Key) {
 	}
 }
 
+// skip notes links that the crawl has left to another crawl, as far as there is room.
+func (n *backlogNotes) skip(pages []*wire.HeldPage) {
+	for _, page := range pages {
+		if n.skippedBytes+sizeOfHeld(page) <= maxHeldBytes/8 {
+			n.skipped, n.skippedBytes = append(n.skipped, page), n.skippedBytes+sizeOfHeld(page)
+		}
+	}
+}
+
 // take returns what a commit has to hold.
 func (n *backlogNotes) take(checkpoint bool) *wire.BacklogNotes {
 	if n.endPage(); checkpoint {
-		n.committed = [2]int{}
+		n.committed = [3]int{}
 	}
-	notes := &wire.BacklogNotes{Dropped: slices.Clip(n.dropped[n.committed[0]:]), Settled: slices.Clip(n.settled[n.committed[1]:])}
-	if n.committed = [2]int{len(n.dropped), len(n.settled)}; len(notes.Dropped)+len(notes.Settled) == 0 {
+	notes := &wire.BacklogNotes{Dropped: slices.Clip(n.dropped[n.committed[0]:]), Settled: slices.Clip(n.settled[n.committed[1]:]), Skipped: slices.Clip(n.skipped[n.committed[2]:])}
+	if n.committed = [3]int{len(n.dropped), len(n.settled), len(n.skipped)}; len(notes.Dropped)+len(notes.Settled)+len(notes.Skipped) == 0 {
 		return nil
 	}
 	return notes
@@ -134,6 +147,11 @@ func ReadRemains(ctx context.Context, objects store.Store, spec *crawl.Spec, pos
 			} else {
 				r.Unread++
 			}
+		}
+	}
+	for _, page := range notes.skipped {
+		for link := range crawl.Links(page.Links).Each() {
+			r.Skipped = append(r.Skipped, entryOfHeld(page).Follow(link))
 		}
 	}
 	for _, key := range notes.settled {

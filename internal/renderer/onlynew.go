@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/backlogs"
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -80,6 +81,7 @@ func (j *task) dropKnown(ctx context.Context, result *browser.Result) (dropped i
 		return 0, nil
 	}
 	var kept []browser.Link
+	var others crawl.LinksBuilder
 	for _, link := range result.Links {
 		if link.Hop == crawl.HopLink && link.URL == result.Forward && j.hasMoved(*result) { // That is a seed too.
 			kept = append(kept, link)
@@ -92,6 +94,11 @@ func (j *task) dropKnown(ctx context.Context, result *browser.Result) (dropped i
 				if covers, err := j.archive.collection.known.Load().Covers(ctx, &c, j.from.Depth+1); err != nil {
 					return 0, err
 				} else if covers {
+					if own, err := j.archive.collection.known.Load().IsOwn(ctx, &c); err != nil {
+						return 0, err
+					} else if !own && j.inScope(link.URL, link.Hop) {
+						others.Add([]byte(link.URL), link.Hop)
+					}
 					dropped++
 					continue
 				}
@@ -104,6 +111,7 @@ func (j *task) dropKnown(ctx context.Context, result *browser.Result) (dropped i
 		}
 		kept = append(kept, link)
 	}
+	j.Skipped = backlogs.Skipped(j.from, others.Links())
 	lacking, err := j.searchBorrowed(ctx)
 	result.Links = append(kept, lacking...)
 	return dropped, err

@@ -227,6 +227,8 @@ type Backlog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	List          *Ref                   `protobuf:"bytes,1,opt,name=list,proto3" json:"list,omitempty"`                             // absent while it is empty
 	DoubtedAt     int64                  `protobuf:"varint,2,opt,name=doubted_at,json=doubtedAt,proto3" json:"doubted_at,omitempty"` // it may lack URLs of the crawls that were made before then: see rules/watchbacklog.go
+	Claims        *Ref                   `protobuf:"bytes,10,opt,name=claims,proto3" json:"claims,omitempty"`                        // the links that are not listed because some crawl has their pages: see backlogs/claims.go
+	Leavers       []string               `protobuf:"bytes,11,rep,name=leavers,proto3" json:"leavers,omitempty"`                      // the crawls that have left the collection since the leader last looked at those
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,6 +277,20 @@ func (x *Backlog) GetDoubtedAt() int64 {
 	return 0
 }
 
+func (x *Backlog) GetClaims() *Ref {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
+func (x *Backlog) GetLeavers() []string {
+	if x != nil {
+		return x.Leavers
+	}
+	return nil
+}
+
 // BacklogEntry is a URL that a crawl has not saved, with the way to it as in a Task.
 type BacklogEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -295,6 +311,8 @@ type BacklogEntry struct {
 	SavedAt       int64                  `protobuf:"varint,15,opt,name=saved_at,json=savedAt,proto3" json:"saved_at,omitempty"`      // when a crawl with other rules saved the link; zero if none has
 	DoubtedIn     string                 `protobuf:"bytes,16,opt,name=doubted_in,json=doubtedIn,proto3" json:"doubted_in,omitempty"` // the last crawl whose capture of the URL may have another URL's content
 	Refused       uint64                 `protobuf:"fixed64,18,opt,name=refused,proto3" json:"refused,omitempty"`                    // the ledger.Cipher.Fingerprint of the secrets that the site last refused for it. A run with others tries it at once
+	FoundIn       string                 `protobuf:"bytes,20,opt,name=found_in,json=foundIn,proto3" json:"found_in,omitempty"`       // the crawl that first listed it; empty once that has left the collection
+	SavedIn       string                 `protobuf:"bytes,21,opt,name=saved_in,json=savedIn,proto3" json:"saved_in,omitempty"`       // of a claim: the crawl that has the page; empty if that is not known
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -446,6 +464,20 @@ func (x *BacklogEntry) GetRefused() uint64 {
 		return x.Refused
 	}
 	return 0
+}
+
+func (x *BacklogEntry) GetFoundIn() string {
+	if x != nil {
+		return x.FoundIn
+	}
+	return ""
+}
+
+func (x *BacklogEntry) GetSavedIn() string {
+	if x != nil {
+		return x.SavedIn
+	}
+	return ""
 }
 
 // Member is an ended crawl as a collection has it.
@@ -963,6 +995,8 @@ type CollectionManifest struct {
 	BacklogMark   string   `protobuf:"bytes,31,opt,name=backlog_mark,json=backlogMark,proto3" json:"backlog_mark,omitempty"` // as in Head
 	BacklogDue    []string `protobuf:"bytes,32,rep,name=backlog_due,json=backlogDue,proto3" json:"backlog_due,omitempty"`    // ended crawls that it does not have yet
 	Secrets       uint64   `protobuf:"fixed64,33,opt,name=secrets,proto3" json:"secrets,omitempty"`                          // of the crawl that asks, as in BacklogEntry.refused
+	Claims        *Ref     `protobuf:"bytes,34,opt,name=claims,proto3" json:"claims,omitempty"`                              // as in Backlog
+	Leavers       []string `protobuf:"bytes,35,rep,name=leavers,proto3" json:"leavers,omitempty"`                            // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1037,6 +1071,20 @@ func (x *CollectionManifest) GetSecrets() uint64 {
 		return x.Secrets
 	}
 	return 0
+}
+
+func (x *CollectionManifest) GetClaims() *Ref {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
+func (x *CollectionManifest) GetLeavers() []string {
+	if x != nil {
+		return x.Leavers
+	}
+	return nil
 }
 
 type CollectionRequest struct {
@@ -1199,11 +1247,14 @@ const file_collection_proto_rawDesc = "" +
 	"\tWatchRule\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
 	"\x06within\x18\x02 \x01(\tR\x06within\x12\x16\n" +
-	"\x06ignore\x18\x03 \x03(\tR\x06ignore\"L\n" +
+	"\x06ignore\x18\x03 \x03(\tR\x06ignore\"\x8e\x01\n" +
 	"\aBacklog\x12\"\n" +
 	"\x04list\x18\x01 \x01(\v2\x0e.fairshare.RefR\x04list\x12\x1d\n" +
 	"\n" +
-	"doubted_at\x18\x02 \x01(\x03R\tdoubtedAt\"\x9b\x03\n" +
+	"doubted_at\x18\x02 \x01(\x03R\tdoubtedAt\x12&\n" +
+	"\x06claims\x18\n" +
+	" \x01(\v2\x0e.fairshare.RefR\x06claims\x12\x18\n" +
+	"\aleavers\x18\v \x03(\tR\aleavers\"\xd1\x03\n" +
 	"\fBacklogEntry\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x10\n" +
 	"\x03via\x18\x02 \x01(\tR\x03via\x12\x12\n" +
@@ -1223,7 +1274,9 @@ const file_collection_proto_rawDesc = "" +
 	"\bsaved_at\x18\x0f \x01(\x03R\asavedAt\x12\x1d\n" +
 	"\n" +
 	"doubted_in\x18\x10 \x01(\tR\tdoubtedIn\x12\x18\n" +
-	"\arefused\x18\x12 \x01(\x06R\arefused\"\xac\x02\n" +
+	"\arefused\x18\x12 \x01(\x06R\arefused\x12\x19\n" +
+	"\bfound_in\x18\x14 \x01(\tR\afoundIn\x12\x19\n" +
+	"\bsaved_in\x18\x15 \x01(\tR\asavedIn\"\xac\x02\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x12\n" +
 	"\x04urls\x18\x02 \x01(\x03R\x04urls\x12\x14\n" +
@@ -1277,7 +1330,7 @@ const file_collection_proto_rawDesc = "" +
 	"\x06struck\x18\a \x01(\fR\x06struck\x12\x1b\n" +
 	"\tstruck_at\x18\b \x01(\x03R\bstruckAt\x12/\n" +
 	"\x06totals\x18\t \x01(\v2\x17.fairshare.MemberTotalsR\x06totals\x12\x17\n" +
-	"\aby_time\x18\x14 \x01(\bR\x06byTime\"\x89\x02\n" +
+	"\aby_time\x18\x14 \x01(\bR\x06byTime\"\xcb\x02\n" +
 	"\x12CollectionManifest\x122\n" +
 	"\x06tables\x18\x01 \x03(\v2\x1a.fairshare.CollectionTableR\x06tables\x127\n" +
 	"\vmemberships\x18\x02 \x03(\v2\x15.fairshare.MembershipR\vmemberships\x12(\n" +
@@ -1285,7 +1338,9 @@ const file_collection_proto_rawDesc = "" +
 	"\fbacklog_mark\x18\x1f \x01(\tR\vbacklogMark\x12\x1f\n" +
 	"\vbacklog_due\x18  \x03(\tR\n" +
 	"backlogDue\x12\x18\n" +
-	"\asecrets\x18! \x01(\x06R\asecrets\"\x89\x01\n" +
+	"\asecrets\x18! \x01(\x06R\asecrets\x12&\n" +
+	"\x06claims\x18\" \x01(\v2\x0e.fairshare.RefR\x06claims\x12\x18\n" +
+	"\aleavers\x18# \x03(\tR\aleavers\"\x89\x01\n" +
 	"\x11CollectionRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1336,22 +1391,24 @@ var file_collection_proto_depIdxs = []int32{
 	2,  // 2: fairshare.CollectionRecord.signed_in_backlog:type_name -> fairshare.Backlog
 	1,  // 3: fairshare.CollectionRecord.watch:type_name -> fairshare.WatchRule
 	14, // 4: fairshare.Backlog.list:type_name -> fairshare.Ref
-	12, // 5: fairshare.ExternalSource.members:type_name -> fairshare.ExternalSource.MembersEntry
-	13, // 6: fairshare.ExternalSource.loans:type_name -> fairshare.ExternalSource.LoansEntry
-	4,  // 7: fairshare.Membership.now:type_name -> fairshare.Member
-	4,  // 8: fairshare.Membership.indexed:type_name -> fairshare.Member
-	14, // 9: fairshare.CollectionTable.root:type_name -> fairshare.Ref
-	7,  // 10: fairshare.CollectionTable.totals:type_name -> fairshare.MemberTotals
-	8,  // 11: fairshare.CollectionManifest.tables:type_name -> fairshare.CollectionTable
-	6,  // 12: fairshare.CollectionManifest.memberships:type_name -> fairshare.Membership
-	14, // 13: fairshare.CollectionManifest.backlog:type_name -> fairshare.Ref
-	4,  // 14: fairshare.ExternalSource.MembersEntry.value:type_name -> fairshare.Member
-	15, // 15: fairshare.ExternalSource.LoansEntry.value:type_name -> fairshare.Need
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	14, // 5: fairshare.Backlog.claims:type_name -> fairshare.Ref
+	12, // 6: fairshare.ExternalSource.members:type_name -> fairshare.ExternalSource.MembersEntry
+	13, // 7: fairshare.ExternalSource.loans:type_name -> fairshare.ExternalSource.LoansEntry
+	4,  // 8: fairshare.Membership.now:type_name -> fairshare.Member
+	4,  // 9: fairshare.Membership.indexed:type_name -> fairshare.Member
+	14, // 10: fairshare.CollectionTable.root:type_name -> fairshare.Ref
+	7,  // 11: fairshare.CollectionTable.totals:type_name -> fairshare.MemberTotals
+	8,  // 12: fairshare.CollectionManifest.tables:type_name -> fairshare.CollectionTable
+	6,  // 13: fairshare.CollectionManifest.memberships:type_name -> fairshare.Membership
+	14, // 14: fairshare.CollectionManifest.backlog:type_name -> fairshare.Ref
+	14, // 15: fairshare.CollectionManifest.claims:type_name -> fairshare.Ref
+	4,  // 16: fairshare.ExternalSource.MembersEntry.value:type_name -> fairshare.Member
+	15, // 17: fairshare.ExternalSource.LoansEntry.value:type_name -> fairshare.Need
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_collection_proto_init() }

@@ -4378,6 +4378,7 @@ type BacklogNotes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Dropped       []*HeldPage            `protobuf:"bytes,1,rep,name=dropped,proto3" json:"dropped,omitempty"`          // links for which a limit had no room, and which have left the frontier
 	Settled       []uint64               `protobuf:"fixed64,2,rep,packed,name=settled,proto3" json:"settled,omitempty"` // the keys of entries that the collection turned out to have
+	Skipped       []*HeldPage            `protobuf:"bytes,3,rep,name=skipped,proto3" json:"skipped,omitempty"`          // links whose pages the collection has from a crawl that is no run of this watch
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4422,6 +4423,13 @@ func (x *BacklogNotes) GetDropped() []*HeldPage {
 func (x *BacklogNotes) GetSettled() []uint64 {
 	if x != nil {
 		return x.Settled
+	}
+	return nil
+}
+
+func (x *BacklogNotes) GetSkipped() []*HeldPage {
+	if x != nil {
+		return x.Skipped
 	}
 	return nil
 }
@@ -4869,10 +4877,11 @@ const file_head_proto_rawDesc = "" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\x03R\x03end\x12+\n" +
 	"\x11oldest_generation\x18\x04 \x01(\x03R\x10oldestGeneration\x12+\n" +
-	"\x11newest_generation\x18\x05 \x01(\x03R\x10newestGeneration\"W\n" +
+	"\x11newest_generation\x18\x05 \x01(\x03R\x10newestGeneration\"\x86\x01\n" +
 	"\fBacklogNotes\x12-\n" +
 	"\adropped\x18\x01 \x03(\v2\x13.fairshare.HeldPageR\adropped\x12\x18\n" +
-	"\asettled\x18\x02 \x03(\x06R\asettled*M\n" +
+	"\asettled\x18\x02 \x03(\x06R\asettled\x12-\n" +
+	"\askipped\x18\x03 \x03(\v2\x13.fairshare.HeldPageR\askipped*M\n" +
 	"\fHostStanding\x12\f\n" +
 	"\bSTRANGER\x10\x00\x12\x0f\n" +
 	"\vSILENT_SEED\x10\x01\x12\x10\n" +
@@ -5035,13 +5044,14 @@ var file_head_proto_depIdxs = []int32{
 	45, // 72: fairshare.Manifest.reach:type_name -> fairshare.Reach
 	2,  // 73: fairshare.Shelf.ref:type_name -> fairshare.Ref
 	26, // 74: fairshare.BacklogNotes.dropped:type_name -> fairshare.HeldPage
-	37, // 75: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
-	36, // 76: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
-	77, // [77:77] is the sub-list for method output_type
-	77, // [77:77] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	26, // 75: fairshare.BacklogNotes.skipped:type_name -> fairshare.HeldPage
+	37, // 76: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
+	36, // 77: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_head_proto_init() }

@@ -407,6 +407,7 @@ type RenderReply struct {
 	Sketch        []byte                 `protobuf:"bytes,100,opt,name=sketch,proto3" json:"sketch,omitempty"`                                                                         // novelty.Sketch of what it shows, if it was run
 	Built         *BuiltText             `protobuf:"bytes,241,opt,name=built,proto3" json:"built,omitempty"`                                                                           // of a load that has run to its end
 	Needs         []*Need                `protobuf:"bytes,120,rep,name=needs,proto3" json:"needs,omitempty"`
+	Skipped       []*HeldPage            `protobuf:"bytes,275,rep,name=skipped,proto3" json:"skipped,omitempty"`                                                                                  // as in BacklogNotes. Only a load's last reply has any
 	Lessons       map[uint64]string      `protobuf:"bytes,30,rep,name=lessons,proto3" json:"lessons,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`       // lessons.Set: those that the load has learnt or used. Only its last reply has any
 	Prefetches    map[string]uint64      `protobuf:"bytes,31,rep,name=prefetches,proto3" json:"prefetches,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"` // browser.Result.Prefetches
 	Again         []*RenderPage          `protobuf:"bytes,7,rep,name=again,proto3" json:"again,omitempty"`                                                                                        // pages of retried crawls that may have lacked it, if it is no page. Only url and depth are set
@@ -556,6 +557,13 @@ func (x *RenderReply) GetNeeds() []*Need {
 	return nil
 }
 
+func (x *RenderReply) GetSkipped() []*HeldPage {
+	if x != nil {
+		return x.Skipped
+	}
+	return nil
+}
+
 func (x *RenderReply) GetLessons() map[uint64]string {
 	if x != nil {
 		return x.Lessons
@@ -615,7 +623,7 @@ const file_render_proto_rawDesc = "" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12\x14\n" +
 	"\x05lines\x18\x03 \x01(\tR\x05lines\x12\x17\n" +
 	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x12\x18\n" +
-	"\asources\x18\x05 \x01(\tR\asources\"\x8b\a\n" +
+	"\asources\x18\x05 \x01(\tR\asources\"\xbb\a\n" +
 	"\vRenderReply\x12)\n" +
 	"\x04page\x18\x01 \x01(\v2\x15.fairshare.RenderPageR\x04page\x12\x18\n" +
 	"\amissing\x18\x02 \x01(\x05R\amissing\x12\x17\n" +
@@ -635,7 +643,8 @@ const file_render_proto_rawDesc = "" +
 	"\x06sought\x18\x06 \x01(\fR\x06sought\x12\x16\n" +
 	"\x06sketch\x18d \x01(\fR\x06sketch\x12+\n" +
 	"\x05built\x18\xf1\x01 \x01(\v2\x14.fairshare.BuiltTextR\x05built\x12%\n" +
-	"\x05needs\x18x \x03(\v2\x0f.fairshare.NeedR\x05needs\x12=\n" +
+	"\x05needs\x18x \x03(\v2\x0f.fairshare.NeedR\x05needs\x12.\n" +
+	"\askipped\x18\x93\x02 \x03(\v2\x13.fairshare.HeldPageR\askipped\x12=\n" +
 	"\alessons\x18\x1e \x03(\v2#.fairshare.RenderReply.LessonsEntryR\alessons\x12F\n" +
 	"\n" +
 	"prefetches\x18\x1f \x03(\v2&.fairshare.RenderReply.PrefetchesEntryR\n" +
@@ -682,6 +691,7 @@ var file_render_proto_goTypes = []any{
 	(*Cookie)(nil),          // 13: fairshare.Cookie
 	(*LeftOut)(nil),         // 14: fairshare.LeftOut
 	(*Need)(nil),            // 15: fairshare.Need
+	(*HeldPage)(nil),        // 16: fairshare.HeldPage
 }
 var file_render_proto_depIdxs = []int32{
 	10, // 0: fairshare.ManifestRequest.damaged:type_name -> fairshare.Ref
@@ -694,14 +704,15 @@ var file_render_proto_depIdxs = []int32{
 	14, // 7: fairshare.RenderReply.left_out:type_name -> fairshare.LeftOut
 	4,  // 8: fairshare.RenderReply.built:type_name -> fairshare.BuiltText
 	15, // 9: fairshare.RenderReply.needs:type_name -> fairshare.Need
-	8,  // 10: fairshare.RenderReply.lessons:type_name -> fairshare.RenderReply.LessonsEntry
-	9,  // 11: fairshare.RenderReply.prefetches:type_name -> fairshare.RenderReply.PrefetchesEntry
-	12, // 12: fairshare.RenderReply.again:type_name -> fairshare.RenderPage
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	16, // 10: fairshare.RenderReply.skipped:type_name -> fairshare.HeldPage
+	8,  // 11: fairshare.RenderReply.lessons:type_name -> fairshare.RenderReply.LessonsEntry
+	9,  // 12: fairshare.RenderReply.prefetches:type_name -> fairshare.RenderReply.PrefetchesEntry
+	12, // 13: fairshare.RenderReply.again:type_name -> fairshare.RenderPage
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_render_proto_init() }

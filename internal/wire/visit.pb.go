@@ -823,6 +823,7 @@ type Result struct {
 	Sketch         []byte                 `protobuf:"bytes,100,opt,name=sketch,proto3" json:"sketch,omitempty"` // novelty.Sketch
 	Needs          []*Need                `protobuf:"bytes,120,rep,name=needs,proto3" json:"needs,omitempty"`
 	Leftovers      []*Leftover            `protobuf:"bytes,121,rep,name=leftovers,proto3" json:"leftovers,omitempty"`
+	Skipped        []*HeldPage            `protobuf:"bytes,275,rep,name=skipped,proto3" json:"skipped,omitempty"`                                // as in BacklogNotes
 	SearchesOn     bool                   `protobuf:"varint,163,opt,name=searches_on,json=searchesOn,proto3" json:"searches_on,omitempty"`       // the leftovers lack some links of unlisted crawls, so the next run must search those again
 	Details        []byte                 `protobuf:"bytes,110,opt,name=details,proto3" json:"details,omitempty"`                                // crawl.Details, with which to ask again
 	AsksConsent    bool                   `protobuf:"varint,195,opt,name=asks_consent,json=asksConsent,proto3" json:"asks_consent,omitempty"`    // it seems to be only a notice that asks for consent
@@ -1025,6 +1026,13 @@ func (x *Result) GetNeeds() []*Need {
 func (x *Result) GetLeftovers() []*Leftover {
 	if x != nil {
 		return x.Leftovers
+	}
+	return nil
+}
+
+func (x *Result) GetSkipped() []*HeldPage {
+	if x != nil {
+		return x.Skipped
 	}
 	return nil
 }
@@ -1665,7 +1673,7 @@ const file_visit_proto_rawDesc = "" +
 	"\fNO_SUCH_NAME\x10\x02\x12\t\n" +
 	"\x05LOCAL\x10\x03\x12\x0f\n" +
 	"\vUNREACHABLE\x10\x04\x12\v\n" +
-	"\aDROPPED\x10\x05\"\xef\a\n" +
+	"\aDROPPED\x10\x05\"\x9f\b\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x03R\x04task\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x12.fairshare.OutcomeR\aoutcome\x12\x14\n" +
@@ -1691,7 +1699,8 @@ const file_visit_proto_rawDesc = "" +
 	"\bredirect\x18[ \x01(\v2\x13.fairshare.RedirectR\bredirect\x12\x16\n" +
 	"\x06sketch\x18d \x01(\fR\x06sketch\x12%\n" +
 	"\x05needs\x18x \x03(\v2\x0f.fairshare.NeedR\x05needs\x121\n" +
-	"\tleftovers\x18y \x03(\v2\x13.fairshare.LeftoverR\tleftovers\x12 \n" +
+	"\tleftovers\x18y \x03(\v2\x13.fairshare.LeftoverR\tleftovers\x12.\n" +
+	"\askipped\x18\x93\x02 \x03(\v2\x13.fairshare.HeldPageR\askipped\x12 \n" +
 	"\vsearches_on\x18\xa3\x01 \x01(\bR\n" +
 	"searchesOn\x12\x18\n" +
 	"\adetails\x18n \x01(\fR\adetails\x12\"\n" +
@@ -1803,7 +1812,8 @@ var file_visit_proto_goTypes = []any{
 	(*Cookie)(nil),          // 16: fairshare.Cookie
 	(*LeftOut)(nil),         // 17: fairshare.LeftOut
 	(*Need)(nil),            // 18: fairshare.Need
-	(*Span)(nil),            // 19: fairshare.Span
+	(*HeldPage)(nil),        // 19: fairshare.HeldPage
+	(*Span)(nil),            // 20: fairshare.Span
 }
 var file_visit_proto_depIdxs = []int32{
 	4,  // 0: fairshare.Visit.tasks:type_name -> fairshare.Task
@@ -1822,21 +1832,22 @@ var file_visit_proto_depIdxs = []int32{
 	10, // 13: fairshare.Result.redirect:type_name -> fairshare.Redirect
 	18, // 14: fairshare.Result.needs:type_name -> fairshare.Need
 	9,  // 15: fairshare.Result.leftovers:type_name -> fairshare.Leftover
-	4,  // 16: fairshare.Leftover.page:type_name -> fairshare.Task
-	8,  // 17: fairshare.Leftover.found:type_name -> fairshare.Result
-	16, // 18: fairshare.Chain.cookies:type_name -> fairshare.Cookie
-	16, // 19: fairshare.Chain.held_ids:type_name -> fairshare.Cookie
-	18, // 20: fairshare.Terms.needs:type_name -> fairshare.Need
-	5,  // 21: fairshare.ExchangeRequest.ends:type_name -> fairshare.VisitEnd
-	8,  // 22: fairshare.ExchangeRequest.results:type_name -> fairshare.Result
-	19, // 23: fairshare.ExchangeRequest.spans:type_name -> fairshare.Span
-	12, // 24: fairshare.ExchangeReply.terms:type_name -> fairshare.Terms
-	3,  // 25: fairshare.ExchangeReply.visits:type_name -> fairshare.Visit
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	19, // 16: fairshare.Result.skipped:type_name -> fairshare.HeldPage
+	4,  // 17: fairshare.Leftover.page:type_name -> fairshare.Task
+	8,  // 18: fairshare.Leftover.found:type_name -> fairshare.Result
+	16, // 19: fairshare.Chain.cookies:type_name -> fairshare.Cookie
+	16, // 20: fairshare.Chain.held_ids:type_name -> fairshare.Cookie
+	18, // 21: fairshare.Terms.needs:type_name -> fairshare.Need
+	5,  // 22: fairshare.ExchangeRequest.ends:type_name -> fairshare.VisitEnd
+	8,  // 23: fairshare.ExchangeRequest.results:type_name -> fairshare.Result
+	20, // 24: fairshare.ExchangeRequest.spans:type_name -> fairshare.Span
+	12, // 25: fairshare.ExchangeReply.terms:type_name -> fairshare.Terms
+	3,  // 26: fairshare.ExchangeReply.visits:type_name -> fairshare.Visit
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_visit_proto_init() }

@@ -8,6 +8,7 @@
 //     committed log and index, so it needs no holder, and a cancel changes nothing. One transaction replaces the
 //     list and marks the crawl's head. Until then the ledger keeps the log, even if the crawl is deleted.
 //   - A run with only_new reads the list in rounds (pick.go). Reading takes nothing out of it, so a run that dies loses nothing.
+//   - A link that is not listed because another crawl has its page stays as a claim, and comes back if that crawl leaves (claims.go).
 //   - A crawl whose head lacks the list's mark is unlisted. An earlier format wrote it, or the list has been lost or doubted since:
 //     a user has moved a crawl in or out, or deleted one. The next run with its seed searches its pages instead, once.
 //     See worker/pipeline/unlisted.go.

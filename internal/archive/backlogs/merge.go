@@ -43,6 +43,7 @@ type Remains struct {
 	Index   *archive.View
 	Queued  []crawl.Entry // pending in its frontier
 	Aside   []crawl.Entry // links that it kept out of its frontier
+	Skipped []crawl.Entry // links whose pages it has left to a crawl that is no run of its watch
 	Unread  int64         // further pending URLs, for which no backlog has room
 	Settled []Key         // entries that it has looked up, and found in the collection
 }
@@ -71,6 +72,7 @@ func (r *Remains) Join(part *Remains) *Remains {
 // Merged is a backlog after a crawl.
 type Merged struct {
 	List     List
+	Claims   List // those that the crawl adds
 	Overflow Overflow
 }
 
@@ -100,6 +102,7 @@ type merger struct {
 	origins  map[string]origin // by the URL that led to an entry
 	seedKeys map[uint32]uint64 // by the seed's number
 	lists    map[string]bool   // the feeds and sitemaps that the crawl has saved
+	claims   List
 	err      error
 }
 
@@ -144,6 +147,11 @@ func Merge(ctx context.Context, list List, r *Remains) (Merged, error) {
 			moveToEnd(countTry(e))
 		}
 	}
+	for _, way := range r.Skipped {
+		if m.isOpen(way) {
+			m.claim(m.entry(way), "")
+		}
+	}
 	next := make(List, 0, len(list)+len(end))
 	for raw := range list.encoded() {
 		key, ages := raw.glance()
@@ -156,7 +164,11 @@ func Merge(ctx context.Context, list List, r *Remains) (Merged, error) {
 		}
 		switch e := raw.decode(); {
 		case e == nil:
-		case settled[key], isMet && m.hasSaved(e):
+		case isMet && m.hasSaved(e):
+			m.claim(e, m.Crawl)
+			next = withUnlessSpent(next, m.doneWith(e))
+		case settled[key]:
+			m.claim(e, "")
 			next = withUnlessSpent(next, m.doneWith(e))
 		case wanted[key]:
 			next = next.With(m.rested(m.waitingFor(e)))
@@ -164,10 +176,8 @@ func Merge(ctx context.Context, list List, r *Remains) (Merged, error) {
 			next = next.With(m.rested(e))
 		}
 	}
-	merged := Merged{List: append(next, end...)}
-	if len(end) > 0 {
-		merged.List, merged.Overflow = trim(merged.List, MaxURLs, MaxBytes, func(e *Entry) bool { return e.SavedAt != 0 || isSpent(e) || m.lists[e.Via] })
-	}
+	merged := Merged{Claims: m.claims}
+	merged.List, merged.Overflow = trim(append(next, end...), MaxURLs, MaxBytes, func(e *Entry) bool { return e.SavedAt != 0 || isSpent(e) || m.lists[e.Via] })
 	merged.Overflow.Count += unlisted
 	return merged, m.err
 }
@@ -203,7 +213,7 @@ func (m *merger) waitingFor(e *Entry) *Entry {
 // readOutcomes returns how many failures it had no room for.
 func (m *merger) readOutcomes() (unlisted int64) {
 	matters := map[Key]bool{}
-	for _, ways := range [][]crawl.Entry{m.Queued, m.Aside} {
+	for _, ways := range [][]crawl.Entry{m.Queued, m.Aside, m.Skipped} {
 		for _, way := range ways {
 			matters[keyOf(way.URL, false)] = true
 		}
@@ -328,6 +338,9 @@ func (m *merger) entry(way crawl.Entry) *Entry {
 	if m.Retry == nil {
 		e.Seed, e.SeedKey = way.Seed, m.seedKeys[way.Seed]
 	}
+	if !m.HasLeft {
+		e.FoundIn = m.Crawl
+	}
 	from := m.originOf(way)
 	if e.Crawls = from.crawls; from.page != e.Via {
 		e.Page = from.page
@@ -344,7 +357,7 @@ func (m *merger) entry(way crawl.Entry) *Entry {
 	if len(crawls) > maxLacking {
 		crawls = slices.Delete(crawls, 1, 1+len(crawls)-maxLacking)
 	}
-	e.Refused = old.Refused
+	e.Refused, e.FoundIn = old.Refused, old.FoundIn
 	e.Failures, e.Rest, e.Crawls, e.Waiting, e.SavedAt, e.DoubtedIn = old.Failures, old.Rest, crawls, old.Waiting, 0, old.DoubtedIn
 	return m.waitingFor(e)
 }

@@ -209,6 +209,12 @@ func (k *Known) covers(ctx context.Context, c *Capture, depth uint32) (bool, err
 	return coverage != nil && coverage.Covers(crawl.DepthOf(c.Hops), k.reach, depth), err
 }
 
+// IsOwn reports whether a capture is by an earlier run of the running crawl's watch.
+func (k *Known) IsOwn(ctx context.Context, c *Capture) (bool, error) {
+	coverage, err := k.coverageOf(ctx, c)
+	return coverage != nil && coverage.IsRunOf(k.reach), err
+}
+
 // coverageOf returns nil if the capture's crawl is lost.
 func (k *Known) coverageOf(ctx context.Context, c *Capture) (*archive.Coverage, error) {
 	cache, key := k.reader.index.Cache(), coverageKey(strings.Clone(c.Crawl))

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/backlogs"
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -116,7 +118,9 @@ func (k *backlogKeeper) update(ctx context.Context, due rules.DueBacklog, end ti
 	change := &rules.BacklogChange{DueBacklog: due, After: due.Backlog, Overflows: map[string]*wire.Warning{}}
 	name, done := k.indexer.tables.begin(due.Collection.Id)
 	defer done()
-	if err := k.merge(ctx, change, rules.BacklogObject(name), end, failures >= damageTries); err != nil {
+	claimsName, claimsDone := k.indexer.tables.begin(due.Collection.Id) // Either list may outlast the other.
+	defer claimsDone()
+	if err := k.merge(ctx, change, rules.BacklogObject(name), rules.ClaimsObject(claimsName), end, failures >= damageTries); err != nil {
 		// In a full store, deleting these crawls must be able to make room.
 		isFinal := errors.Is(err, store.ErrFull) || partition.Damaged(err)
 		if failures < damageTries || !isFinal && failures < mostBacklogTries || k.cfg.CheckStore(ctx) != nil {
@@ -130,48 +134,82 @@ func (k *backlogKeeper) update(ctx context.Context, due rules.DueBacklog, end ti
 	err := wait.Retry(ctx, isKnown, func() error {
 		return k.cfg.Term.Update(ctx, func(s *rules.State, t *rules.Tx) { s.Collections.ChangeBacklog(t, *change) })
 	})
-	if replaced := due.Backlog.GetList(); err == nil && replaced != nil {
-		k.indexer.tables.note(backlogs.Objects(replaced.Object)...)
+	for _, replaced := range []*wire.Ref{due.Backlog.GetList(), due.Backlog.GetClaims()} {
+		if err == nil && replaced != nil {
+			k.indexer.tables.note(backlogs.Objects(replaced.Object)...)
+		}
 	}
 	return cmp.Or(err, ctx.Err())
 }
 
-// merge stores the next list as an object, unless it is the same. It leaves in the change only the crawls that the list has, or that an error concerns.
-func (k *backlogKeeper) merge(ctx context.Context, change *rules.BacklogChange, object string, end time.Time, believesDamage bool) error {
-	reading, cancel := context.WithTimeout(ctx, time.Minute)
-	defer cancel()
-	before, err := k.read(reading, change.Backlog.GetList())
-	if believesDamage && partition.Damaged(err) && k.cfg.CheckStore(ctx) == nil {
-		k.cfg.Log.Warn("a collection's backlog is lost, and its watches will search their earlier runs instead", "tenant", change.Collection.Tenant, "collection", change.Collection.Name, "error", err)
-		change.After = &wire.Backlog{DoubtedAt: time.Now().UnixNano()}
-	} else if err != nil {
+// merge stores the next list and the next claims as objects, unless they are the same.
+// It leaves in the change only the crawls that the list has, or that an error concerns.
+func (k *backlogKeeper) merge(ctx context.Context, change *rules.BacklogChange, object, claimsObject string, end time.Time, believesDamage bool) error {
+	next := &wire.Backlog{List: change.Backlog.GetList(), Claims: change.Backlog.GetClaims(), DoubtedAt: change.Backlog.GetDoubtedAt()}
+	open := func(ref **wire.Ref) (backlogs.List, error) {
+		reading, cancel := context.WithTimeout(ctx, time.Minute)
+		defer cancel()
+		list, err := k.read(reading, *ref)
+		if believesDamage && partition.Damaged(err) && k.cfg.CheckStore(ctx) == nil {
+			k.cfg.Log.Warn("a collection's backlog is lost, and its watches will search their earlier runs instead", "tenant", change.Collection.Tenant, "collection", change.Collection.Name, "error", err)
+			*ref, next.DoubtedAt, err = nil, time.Now().UnixNano(), nil
+		}
+		return list, err
+	}
+	before, err := open(&next.List)
+	if err != nil {
 		return err
 	}
-	after, all := before, change.Crawls
+	oldClaims := sync.OnceValues(func() (backlogs.List, error) { return open(&next.Claims) }) // Most crawls have no need of them.
+	after, all, leavers := before, change.Crawls, change.Backlog.GetLeavers()
+	var claims, more backlogs.List
+	if len(leavers) > 0 {
+		if claims, err = oldClaims(); err != nil {
+			return err
+		}
+		after, claims = backlogs.Reopen(before, claims, leavers)
+	}
 	for i, c := range all {
 		if i > 0 && (isLarge(c) || time.Now().After(end)) {
 			break
 		}
-		merged, err := k.add(ctx, after, c)
+		merged, err := k.add(ctx, after, c, next.DoubtedAt)
 		if err != nil && i == 0 {
 			change.Crawls = all[:1]
 			return err
 		} else if err != nil { // Its failures count once it is the first.
 			break
 		}
-		after, change.Crawls = merged.List, all[:i+1]
+		after, more, change.Crawls = merged.List, append(more, merged.Claims...), all[:i+1]
 		if overflow := merged.Overflow; overflow.Count > 0 {
 			change.Overflows[c.ID] = &wire.Warning{Code: string(crawl.WarnBacklogFull), Count: overflow.Count, Example: overflow.Example[:min(len(overflow.Example), 200)]}
 		}
 	}
-	if !bytes.Equal(before, after) { // Most runs of a watch change nothing.
-		writing, cancel := context.WithTimeout(ctx, time.Minute)
-		defer cancel()
-		change.After = &wire.Backlog{DoubtedAt: change.After.GetDoubtedAt()}
-		change.After.List, err = after.Write(writing, k.cfg.Store, object)
-		return err
+	if len(leavers)+len(more) > 0 {
+		old, err := oldClaims()
+		if err != nil {
+			return err
+		} else if len(leavers) == 0 {
+			claims = old
+		}
+		if next.Claims, err = k.replace(ctx, next.Claims, old, backlogs.WithClaims(claims, more), claimsObject); err != nil {
+			return err
+		}
 	}
-	return nil
+	if next.List, err = k.replace(ctx, next.List, before, after, object); err == nil && (change.Backlog != nil || proto.Size(next) > 0) {
+		change.After = next
+	}
+	return err
+}
+
+// replace stores a list unless it is the one from before. Most runs of a watch change nothing.
+func (k *backlogKeeper) replace(ctx context.Context, ref *wire.Ref, before, after backlogs.List, object string) (*wire.Ref, error) {
+	if bytes.Equal(before, after) {
+		return ref, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	return after.Write(ctx, k.cfg.Store, object)
 }
 
 // read restores a lost list from the replica. It reports no damage while a replica is away.
@@ -208,12 +246,15 @@ func (k *backlogKeeper) readRemains(ctx context.Context, c ledger.Crawl) (*backl
 }
 
 // add returns a backlog after one more crawl.
-func (k *backlogKeeper) add(ctx context.Context, list backlogs.List, c ledger.Crawl) (backlogs.Merged, error) {
+func (k *backlogKeeper) add(ctx context.Context, list backlogs.List, c ledger.Crawl, doubtedAt int64) (backlogs.Merged, error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout+time.Duration(c.Head.Position.Saved)*time.Millisecond)
 	defer cancel()
 	remains, err := k.readRemains(ctx, c)
 	if err != nil {
 		return backlogs.Merged{}, err
+	}
+	if c.Record.Created < doubtedAt { // What it has found in the collection may have left since, so the next run looks again.
+		remains.Aside, remains.Skipped, remains.Settled = append(remains.Aside, remains.Skipped...), nil, nil
 	}
 	remains.Secrets = k.cfg.Ledger.Cipher().Fingerprint(c.Spec)
 	remains.Crawl, remains.Created = c.ID, time.Unix(0, c.Record.Created)

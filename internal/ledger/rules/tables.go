@@ -24,7 +24,10 @@ func (s *Collections) ChangedIndexes(after int64) (changed []*wire.CollectionRec
 
 // HasTable reports whether the collection with an id has a table, or a backlog that is stored under such a name.
 func (s *Collections) HasTable(collection, name string) bool {
-	return s.keys.stamps[keyTable+collection+"/"+name].version > 0 || slices.Contains(backlogObjects(s.byID[collection]), BacklogObject(name))
+	return s.keys.stamps[keyTable+collection+"/"+name].version > 0 ||
+		slices.ContainsFunc(listsOf(s.byID[collection]), func(list *wire.Ref) bool {
+			return list.Object == BacklogObject(name) || list.Object == ClaimsObject(name)
+		})
 }
 
 // An IndexChange replaces some of a collection's tables.

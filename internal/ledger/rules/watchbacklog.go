@@ -17,11 +17,17 @@ import (
 // noBacklog marks a crawl whose unsaved URLs could not be stored. It is no backlog's mark, so the next run searches the crawl's pages.
 const noBacklog = "-"
 
+// maxLeavers bounds those that a backlog notes between two crawls. A further one reopens only the claims that name no crawl.
+const maxLeavers = 1024
+
 // CollectionsPrefix begins the names of all tables and backlogs.
 const CollectionsPrefix = "collections/"
 
 // BacklogObject returns the object that has a backlog which is named like a table.
 func BacklogObject(name string) string { return name + ".backlog" }
+
+// ClaimsObject is BacklogObject for a backlog's claims.
+func ClaimsObject(name string) string { return name + ".claims" }
 
 func backlogOf(c *wire.CollectionRecord, signedIn bool) *wire.Backlog {
 	if signedIn {
@@ -43,25 +49,26 @@ func markOf(c *wire.CollectionRecord, b *wire.Backlog) string {
 	return fmt.Sprintf("%s/%d", c.Id, b.GetDoubtedAt())
 }
 
-func backlogBytes(c *wire.CollectionRecord) int64 {
-	return c.Backlog.GetList().GetLength() + c.SignedInBacklog.GetList().GetLength()
+// listsOf returns a collection's backlogs and their claims, as far as they are not empty.
+func listsOf(c *wire.CollectionRecord) []*wire.Ref {
+	plain, signedIn := backlogOf(c, false), backlogOf(c, true)
+	lists := []*wire.Ref{plain.GetList(), plain.GetClaims(), signedIn.GetList(), signedIn.GetClaims()}
+	return slices.DeleteFunc(lists, func(list *wire.Ref) bool { return list == nil })
 }
 
-func backlogObjects(c *wire.CollectionRecord) (objects []string) {
-	for _, signedIn := range []bool{false, true} {
-		if list := backlogOf(c, signedIn).GetList(); list != nil {
-			objects = append(objects, list.Object)
-		}
+func backlogBytes(c *wire.CollectionRecord) (bytes int64) {
+	for _, list := range listsOf(c) {
+		bytes += list.Length
 	}
-	return objects
+	return bytes
 }
 
 // BacklogLists returns those of all collections.
 func (s *Collections) BacklogLists() (lists []*wire.Ref) {
 	for _, c := range s.byID {
-		lists = append(lists, c.Backlog.GetList(), c.SignedInBacklog.GetList())
+		lists = append(lists, listsOf(c)...)
 	}
-	return slices.DeleteFunc(lists, func(list *wire.Ref) bool { return list == nil })
+	return lists
 }
 
 // hasBacklog reports whether a crawl's unsaved URLs go into a backlog when it ends.
@@ -130,7 +137,7 @@ func (s *Collections) LocateBacklog(id string) (*wire.CollectionManifest, error)
 	}
 	record, signedIn := s.byID[reader.record.Collection], s.isSignedIn(reader)
 	b := backlogOf(record, signedIn)
-	m := &wire.CollectionManifest{Backlog: b.GetList(), BacklogMark: markOf(record, b)}
+	m := &wire.CollectionManifest{Backlog: b.GetList(), BacklogMark: markOf(record, b), Claims: b.GetClaims(), Leavers: b.GetLeavers()}
 	for id, c := range s.crawls.logged {
 		if s.hasBacklog(c) && c.record.Collection == record.Id && c.state().Ended() && s.isSignedIn(c) == signedIn {
 			if shown := s.crawls.backedUpHead(c); shown == nil || shown.BacklogMark == "" { // Workers are shown only backed-up heads.
@@ -179,14 +186,18 @@ func (s *Collections) ChangeBacklog(t *Tx, c BacklogChange) {
 }
 
 // doubtBacklog says that a collection's backlog may lack URLs that the collection lacks. The list stays, but no crawl has its
-// new mark, so each watch's next run searches its earlier runs once. A transaction may call it once for each collection.
-func (s *Collections) doubtBacklog(t *Tx, collection string, signedIn bool) {
+// new mark, so each watch's next run searches its earlier runs once. The claims on the crawls that leave are reopened.
+// A transaction may call it once for each collection.
+func (s *Collections) doubtBacklog(t *Tx, collection string, signedIn bool, leavers ...string) {
 	if s.byID[collection] == nil || !s.stillHas(t, s.byID[collection]) {
 		return
 	}
 	record := proto.CloneOf(s.byID[collection])
-	before := backlogOf(record, signedIn)
-	setBacklog(record, signedIn, &wire.Backlog{List: before.GetList(), DoubtedAt: max(t.env.Now.UnixNano(), before.GetDoubtedAt()+1)})
+	b := cmp.Or(backlogOf(record, signedIn), new(wire.Backlog))
+	if b.DoubtedAt = max(t.env.Now.UnixNano(), b.DoubtedAt+1); b.List != nil || b.Claims != nil {
+		b.Leavers = append(b.Leavers, leavers[:min(len(leavers), maxLeavers-len(b.Leavers))]...)
+	}
+	setBacklog(record, signedIn, b)
 	s.putCollection(t, record)
 }
 
@@ -194,7 +205,7 @@ func (s *Collections) doubtBacklog(t *Tx, collection string, signedIn bool) {
 // the new collection's backlog lacks what the crawl has left unsaved. No watch relies on an import.
 func (s *Collections) moveBetweenBacklogs(t *Tx, c Crawl, to string) {
 	if !c.Spec.IsImport() && to != c.Record.Collection {
-		s.doubtBacklog(t, c.Record.Collection, c.IsSignedIn())
+		s.doubtBacklog(t, c.Record.Collection, c.IsSignedIn(), append([]string{c.ID}, s.catalog.Retries(c.ID)...)...)
 		s.doubtBacklog(t, to, c.IsSignedIn())
 	}
 }

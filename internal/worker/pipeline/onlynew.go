@@ -61,12 +61,27 @@ func (p *Pipeline) keepOnlyNew(terms *partition.Terms, page crawl.Entry, result 
 	defer p.memory.Charge(memory.Records, int64(len(result.Links))).Release() // A charge for links would stop the searches below.
 	s := &sifter{p, terms, p.collection(&terms.Spec), result, map[string]bool{}}
 	all, dropped := result.Links, int64(0)
-	if result.Links, dropped = s.sift(page.InCharset(result.Charset), all); dropped > 0 {
+	var others crawl.LinksBuilder
+	result.Links = s.sift(page.InCharset(result.Charset), all, func(link crawl.Link, c *collection.Capture) {
+		if dropped++; !page.Follow(link).IsEmbed() && !s.isOwn(c) {
+			others.AddLink(link)
+		}
+	})
+	if dropped > 0 {
 		s.skip(crawl.SkipInCollection, dropped)
 	}
+	result.Skipped = backlogs.Skipped(page, others.Links())
 	if page.IsSeed() && result.Status < http.StatusBadRequest { // Only at the end of its redirects is the scope what it was.
 		s.takeUpLeftovers(page, all)
 	}
+}
+
+func (s *sifter) isOwn(c *collection.Capture) (own bool) {
+	s.persist(func(ctx context.Context) (err error) {
+		own, err = s.has.IsOwn(ctx, c)
+		return err
+	})
+	return own
 }
 
 func (s *sifter) skip(why crawl.Skip, n int64) {
@@ -91,15 +106,16 @@ func (s *sifter) persist(try func(context.Context) error) {
 	}
 }
 
-func (s *sifter) sift(from crawl.Entry, all crawl.Links) (_ crawl.Links, dropped int64) {
+// sift returns the links that the collection lacks. It calls drop with each of the others, unless that is nil.
+func (s *sifter) sift(from crawl.Entry, all crawl.Links, drop func(crawl.Link, *collection.Capture)) crawl.Links {
 	var kept crawl.LinksBuilder
 	var batch []crawl.Link
 	flush := func() {
 		for i, found := range s.lookUp(from, batch) {
-			if found.Crawl != "" && s.leaveTo(&found, from.Follow(batch[i])) {
-				dropped++
-			} else {
+			if found.Crawl == "" || !s.leaveTo(&found, from.Follow(batch[i])) {
 				kept.AddLink(batch[i])
+			} else if drop != nil {
+				drop(batch[i], &found)
 			}
 		}
 		batch = batch[:0]
@@ -111,7 +127,7 @@ func (s *sifter) sift(from crawl.Entry, all crawl.Links) (_ crawl.Links, dropped
 		}
 	}
 	flush()
-	return kept.Links(), dropped
+	return kept.Links()
 }
 
 func (s *sifter) lookUp(from crawl.Entry, batch []crawl.Link) []collection.Capture {
@@ -205,8 +221,7 @@ func (s *sifter) isList(c *collection.Capture, way crawl.Entry) bool {
 	if found == nil || !redirects {
 		return found == nil || len(found.Links)+len(found.Skips) > 0
 	}
-	target, _ := s.sift(way, found.Links)
-	return len(target) > 0
+	return len(s.sift(way, found.Links, nil)) > 0
 }
 
 type searchedKey struct {
@@ -237,7 +252,7 @@ func (s *sifter) search(id string, e *index.Entry, way crawl.Entry) (found *wire
 
 // addLeftover has the crawl follow the links of a page that it does not fetch, as far as the collection lacks them.
 func (s *sifter) addLeftover(page crawl.Entry, found *wire.Result) {
-	if found.Links, _ = s.sift(page.InCharset(found.Charset), found.Links); len(found.Links) > 0 || found.Scripts != 0 {
+	if found.Links = s.sift(page.InCharset(found.Charset), found.Links, nil); len(found.Links) > 0 || found.Scripts != 0 {
 		s.result.Leftovers = append(s.result.Leftovers, &wire.Leftover{Page: partition.TaskOf(page), Found: found})
 	}
 }

@@ -5,6 +5,7 @@ package pipeline
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -60,27 +61,50 @@ func (s *sifter) locateBacklog() (m *wire.CollectionManifest) {
 	return m
 }
 
-type backlogKey string
+// A backlogKey names a list, as it is after some crawls have left.
+type backlogKey struct{ list, claims, leavers string }
+
+func keyOfBacklog(m *wire.CollectionManifest) backlogKey {
+	if len(m.GetLeavers()) == 0 {
+		return backlogKey{list: m.GetBacklog().GetObject()}
+	}
+	return backlogKey{m.Backlog.GetObject(), m.Claims.GetObject(), strings.Join(m.Leavers, " ")}
+}
 
 // readBacklog returns no mark if the list is lost. A list that is missing may only have been replaced since it was located.
-func (s *sifter) readBacklog(m *wire.CollectionManifest) (list backlogs.List, mark string) {
+// It reopens claims as the leader will when it next changes the list.
+func (s *sifter) readBacklog(m *wire.CollectionManifest) (_ backlogs.List, mark string) {
 	cache := s.shared.cfg.Index.Cache()
-	for failed := ""; m.GetBacklog() != nil; failed, m = m.Backlog.Object, s.locateBacklog() {
-		if failed == m.Backlog.Object {
-			return nil, ""
-		} else if list, ok := cache.Get(backlogKey(m.Backlog.Object)).(backlogs.List); ok {
+	for failed := (backlogKey{}); keyOfBacklog(m) != (backlogKey{}); m = s.locateBacklog() {
+		key := keyOfBacklog(m)
+		if list, ok := cache.Get(key).(backlogs.List); ok {
 			return list, m.BacklogMark
 		}
-		s.persist(func(ctx context.Context) (err error) {
-			list, err = backlogs.Read(ctx, s.shared.cfg.Store, m.Backlog)
-			return err
-		})
-		if list != nil {
-			cache.Put(backlogKey(m.Backlog.Object), list, int64(len(list)))
-			break
+		list, hasList := s.readList(m.Backlog)
+		hasClaims := true
+		if len(m.Leavers) > 0 {
+			var claims backlogs.List
+			claims, hasClaims = s.readList(m.Claims)
+			list, _ = backlogs.Reopen(list, claims, m.Leavers)
 		}
+		if hasList && hasClaims {
+			cache.Put(key, list, int64(len(list)))
+			return list, m.BacklogMark
+		} else if key == failed {
+			return list, ""
+		}
+		failed = key
 	}
-	return list, m.GetBacklogMark()
+	return nil, m.GetBacklogMark()
+}
+
+func (s *sifter) readList(ref *wire.Ref) (list backlogs.List, ok bool) {
+	s.persist(func(ctx context.Context) (err error) {
+		list, err = backlogs.Read(ctx, s.shared.cfg.Store, ref)
+		ok = err == nil
+		return err
+	})
+	return list, ok
 }
 
 // TakeUp carries out a round in the background.
