@@ -1,12 +1,14 @@
 # 2048. A copy of a crawl can lack seeds, and a served seed can count as failed
 
-Status: open
-Still wrong: *Schedule* and *Crawl again* offer only some seeds of a crawl with a seed list that is unfinished or has over 50,000. `progress.failed` counts the try by https of a seed without a scheme that only http has served.
+Status: partly mended
+Still wrong: `progress.failed` counts the try by https of a seed without a scheme that only http has served. *Schedule* and *Crawl again* lack the listed seeds that a crawl never came to, once their list is deleted, and a retry's scope lacks their hosts.
 
 **Found by** the work on the dashboard and on seed files.
 
-**Cause.** The first was not traced. For the second, reports and the command line subtract `skips.other_scheme`, and the API's count does not.
+**Cause.** The dashboard took the seeds from the crawl's report, which has only those that have been tried, and a list was deleted as soon as it had been read. For the second, reports and the command line subtract `skips.other_scheme`, and the API's count does not.
 
-**Fix.** None was attempted.
+**Fix.** `GET /v1/crawls/ID/seeds` reads a crawl's lists while they exist, and else the seeds' records. A crawl keeps its first list until it ends. The dashboard copies from there, whatever the number of seeds.
 
-**Test.** `TestASeedWithoutASchemeThatHTTPHasServedDoesNotCountAsFailed` in `internal/faulttest` is expected to fail. No test shows the dashboard's missing seeds.
+The count is not mended. To subtract `other_scheme` from `failed` and from `discovered` would make `discovered` fall, since it rises when the URL by http is queued. To leave that URL out of `discovered` from the start needs a stored note of each pair that is still open, and the frontier cannot say at once whether the URL is new. If it is also a seed or a link, `discovered` has already shown both.
+
+**Test.** `TestACrawlGivesBackAllItsSeedsBeforeAndAfterItsListIsDeleted` in `internal/faulttest`. `TestASeedWithoutASchemeThatHTTPHasServedDoesNotCountAsFailed` is expected to fail.

@@ -1,7 +1,6 @@
 # 2401. keep_days takes editions of a page that its scripts built
 
-Status: open
-Still wrong: If a page's source repeats and only its script's data changes, `keep_days` takes all but the page's last capture.
+Status: mended
 
 **Found by** an independent check.
 
@@ -9,6 +8,8 @@ Still wrong: If a page's source repeats and only its script's data changes, `kee
 
 **Cause.** Pruning compares only the status and the digest of the page's source. The text that scripts built goes with its page.
 
-**Fix.** None was attempted. Pruning could also compare the built text, but then a page that shows the time would never be pruned.
+**Fix.** Two captures say the same only if their scripts have also built the same title and lines, route by route. That holds for the later copy that stands for a capture, and for the captures around a change. A text that cannot be read stands for no other.
 
-**Test.** `TestKeepDaysLeavesEachEditionThatScriptsBuilt` in `internal/faulttest` is expected to fail. It also requires that all the data stays.
+**Cost.** A page whose script shows the time is never pruned, like one whose source does. Pruning looks up the built texts of each page that it would take. A script that changes only a picture builds no other text, so its page is still pruned, and each picture stays at its own URL.
+
+**Test.** `TestKeepDaysLeavesEachEditionThatScriptsBuilt` and `TestKeepDaysTakesTheCopiesOfAnEditionThatScriptsBuilt` in `internal/faulttest`.
