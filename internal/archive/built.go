@@ -64,3 +64,50 @@ func (r *Records) Built(places []index.Place) (text built.Text, _ error) {
 	}
 	return text, nil
 }
+
+// BuiltTexts compares what scripts have built on the pages of any crawls. It is not safe for concurrent use.
+type BuiltTexts struct {
+	ctx     context.Context
+	index   *Index
+	records *Records
+	views   map[string]*View // by crawl
+}
+
+// BuiltTexts is bound to ctx, as Records is.
+func (x *Index) BuiltTexts(ctx context.Context, sources func(crawl string) Source) *BuiltTexts {
+	return &BuiltTexts{ctx, x, x.Records(ctx, sources), map[string]*View{}}
+}
+
+// AreSame reports whether two pages have the same texts, route by route, or have none.
+func (b *BuiltTexts) AreSame(one, other index.Place) (bool, error) {
+	ours, err := b.placesOf(one)
+	if err != nil {
+		return false, err
+	}
+	theirs, err := b.placesOf(other)
+	if err != nil || len(ours) != len(theirs) {
+		return false, err
+	}
+	for i := range ours {
+		own, err := b.records.Built(ours[i : i+1])
+		if err != nil {
+			return false, err
+		}
+		if text, err := b.records.Built(theirs[i : i+1]); err != nil || text.Title != own.Title || text.Lines != own.Lines {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func (b *BuiltTexts) placesOf(page index.Place) (_ []index.Place, err error) {
+	v := b.views[page.Crawl]
+	if id := strings.Clone(page.Crawl); v == nil {
+		if v, err = b.index.Latest(b.ctx, b.records.sources(id)); err != nil {
+			return nil, err
+		}
+		b.views[id] = v
+	}
+	byPage, err := v.Built(b.ctx, page.Offset, page.Offset+1)
+	return byPage[page.Offset], err
+}

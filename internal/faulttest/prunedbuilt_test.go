@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func TestKeepDaysLeavesEachEditionThatScriptsBuilt(t *testing.T) {
@@ -24,10 +23,26 @@ func TestKeepDaysLeavesEachEditionThatScriptsBuilt(t *testing.T) {
 		if data := n.publicBodies(o.url("/data/")); data != "levee1levee2levee3levee4" {
 			t.Errorf("the public gets only %q of the script's data", data)
 		}
-		var breach error
 		if pages, found := n.captures(o.url("/")), n.findIndexed(searchNews+"levee*"); len(pages) != 4 || found.Total != 4 {
-			breach = fmt.Errorf("of 4 editions, %d can be replayed and %d are found", len(pages), found.Total)
+			t.Errorf("of 4 editions, %d can be replayed and %d are found", len(pages), found.Total)
 		}
-		knownbug.Shows(t, "2401", breach)
+	})
+}
+
+func TestKeepDaysTakesTheCopiesOfAnEditionThatScriptsBuilt(t *testing.T) {
+	t.Parallel()
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		n.restart("r0")
+		o := n.open(outlet{scripted: true})
+		edition := func(number int) func() {
+			return func() {
+				o.edition = number
+				o.special = map[string][2]string{"/": {"text/html", `<script src="/app.js"></script>`}, "/data/": {"application/json", fmt.Sprint("levee", number)}}
+			}
+		}
+		n.pruneRuns(o, `"render": "all"`, edition(1), edition(1), edition(1), edition(2), edition(2), edition(2))
+		if pages, found := n.captures(o.url("/")), n.findIndexed(searchNews+"levee*"); len(pages) != 3 || found.Total != 2 { // The two around the change, and the last.
+			t.Errorf("%d captures stay, and %d editions are found", len(pages), found.Total)
+		}
 	})
 }

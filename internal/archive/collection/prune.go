@@ -1,7 +1,7 @@
 package collection
 
 // This file tells which captures keep_days may take. No rule can tell a new edition, a paywall or a parked domain from a page that says the same,
-// so none is tried: a body goes only if a later capture of its URL has the same status and digest.
+// so none is tried: a body goes only if a later capture of its URL has the same status and digest, and its scripts have built the same text.
 
 import (
 	"context"
@@ -26,14 +26,18 @@ type Pruning struct {
 	reliable Filter
 	succeeds Filter
 	decode   archive.Decoder
+	built    SameBuilt
 	followed int // redirects that have been read
 }
+
+// SameBuilt reports whether scripts have built the same text on two pages.
+type SameBuilt func(one, other index.Place) (bool, error)
 
 // Pruning returns one that relies only on the captures that reliable keeps. A later capture stands for an entry only if succeeds keeps it too.
 // That capture may be pruned in turn, provided that one crawl is thinned before the next is asked about, or none until all have been.
 // The decoder is as for archive.Records.Targets.
-func (r *Reader) Pruning(m *wire.Member, decode archive.Decoder, reliable, succeeds Filter) *Pruning {
-	return &Pruning{reader: r, member: m, reliable: reliable, succeeds: succeeds, decode: decode}
+func (r *Reader) Pruning(m *wire.Member, decode archive.Decoder, built SameBuilt, reliable, succeeds Filter) *Pruning {
+	return &Pruning{reader: r, member: m, reliable: reliable, succeeds: succeeds, decode: decode, built: built}
 }
 
 // CanSpare reports whether other captures stand for an entry. If it has not read the one that does, it returns that too, and the caller must.
@@ -55,7 +59,12 @@ func mayBeCited(e *index.Entry) bool {
 func (p *Pruning) marksChange(ctx context.Context, e *index.Entry) (bool, error) {
 	all := spanOf(e.ReplayURL())
 	for _, side := range []span{{from: all.from, until: e.URLKey(), backward: true}, {from: e.URLKey() + "\x00", until: all.until}} {
-		if c, err := p.neighbour(ctx, e, side); err != nil || c != nil && !hasSameBody(&c.Entry, e) {
+		c, err := p.neighbour(ctx, e, side)
+		same := c == nil
+		if c != nil {
+			same, err = p.saysTheSame(c, e)
+		}
+		if err != nil || !same {
 			return true, err
 		}
 	}
@@ -83,7 +92,7 @@ func (p *Pruning) findStandIn(ctx context.Context, e *index.Entry) (spare bool, 
 		spare, err = p.canSpareRedirect(ctx, e)
 		return spare, nil, err
 	}
-	unread, err = p.find(ctx, e, true, func(c *Capture) (bool, error) { return hasSameBody(&c.Entry, e), nil })
+	unread, err = p.find(ctx, e, true, func(c *Capture) (bool, error) { return p.saysTheSame(c, e) })
 	return unread != nil, unread, err
 }
 
@@ -147,5 +156,12 @@ func (p *Pruning) mayReplace(c *Capture, e *index.Entry) bool {
 
 // isRedirect is false of errors, since some sites serve whole articles as 402, 404 or 410.
 func isRedirect(e *index.Entry) bool { return e.Status/100 != 2 && e.Status < 400 }
+
+func (p *Pruning) saysTheSame(c *Capture, e *index.Entry) (bool, error) {
+	if same := hasSameBody(&c.Entry, e); !same || e.IsRobots() || e.IsEmbed() && !e.IsHTML() {
+		return same, nil
+	}
+	return p.built(e.Place(p.member.Crawl), c.Place(c.Crawl))
+}
 
 func hasSameBody(a, b *index.Entry) bool { return a.Status == b.Status && a.Digest == b.Digest }

@@ -26,7 +26,15 @@ const copiesReadAtOnce, copyPieceBytes = 16, 1 << 20
 // eachUnspared calls keep with the entries of a pruned crawl that its collection cannot spare, one at a time and in no certain order.
 func (x *exam) eachUnspared(ctx context.Context, c ledger.Crawl, keep func(*archiveindex.Entry)) error {
 	home := x.kept.Collections[c.ID]
-	pruning := x.captures(x.indexes, home).Pruning(x.kept.Idle[c.ID].Member, decodeTexts, func(other *collection.Capture) (bool, error) {
+	texts := x.indexes.BuiltTexts(ctx, x.ArchiveOf)
+	sameBuilt := func(one, other archiveindex.Place) (bool, error) { // A text that is lost stands for no other.
+		same, err := texts.AreSame(one, other)
+		if pack.IsDamage(err) {
+			return false, nil
+		}
+		return same, unlessGone(err)
+	}
+	pruning := x.captures(x.indexes, home).Pruning(x.kept.Idle[c.ID].Member, decodeTexts, sameBuilt, func(other *collection.Capture) (bool, error) {
 		showsLess := ledger.Ask(x.Ledger, (*rules.Accounts).IsReleased, c.ID) && other.Secret && !ledger.Ask(x.Ledger, (*rules.Accounts).IsReleased, other.Crawl)
 		return !showsLess && ledger.View(x.Ledger, func(s *rules.State) bool {
 			return s.Collections.IsReliable(home.Id, other.Crawl, other.Payload(other.Crawl).Crawl)
