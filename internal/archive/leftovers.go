@@ -76,7 +76,7 @@ func (v *View) leftovers(ctx context.Context, m Manifest, pace func()) (all []in
 
 // mayPass reports whether a GET went wrong, and not because of a rule.
 func mayPass(e *index.Entry) bool {
-	forbidden := e.Failure == string(crawl.FailRefused) || e.Failure == string(crawl.FailRobots) && e.Detail == ""
+	forbidden := e.Failure == string(crawl.FailExcluded) || e.Failure == string(crawl.FailRefused) || e.Failure == string(crawl.FailRobots) && e.Detail == ""
 	return (e.NeedsRetry() || e.IsError()) && !forbidden && e.Name() == e.URL
 }
 

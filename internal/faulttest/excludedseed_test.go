@@ -6,7 +6,6 @@ import (
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func TestARetryKeepsAHostWhoseOnlyListedSeedWasExcluded(t *testing.T) {
@@ -25,10 +24,14 @@ func TestARetryKeepsAHostWhoseOnlyListedSeedWasExcluded(t *testing.T) {
 		n.edit(func() { o.broken = nil })
 		n.call("POST /v1/crawls/"+c.ID+"/retry", "", &retry)
 		n.ended(retry)
-		var breach error
-		if n.timesAsked(other, "/story/2") == 0 {
-			breach = fmt.Errorf("the retry has not asked for %s", other.url("/story/2"))
+		n.wantAskedFor(other, "/story/2", true)
+		n.wantAskedFor(other, "/drafts", false)
+		var report struct {
+			Total  struct{ Failed int }
+			Errors []struct{ URL string } `json:"latest_errors"`
 		}
-		knownbug.Shows(t, "2296", breach)
+		if n.call("GET /v1/crawls/"+c.ID+"/report?top=10", "", &report); report.Total.Failed != 1 || len(report.Errors) != 1 || retry.SeedCount != 1 {
+			t.Errorf("the report has %+v, and the retry has %d seeds", report, retry.SeedCount)
+		}
 	})
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // fail gives a task up. The archive says why, except for exclusions, of which
-// there may be millions that nobody wants to read about.
+// there may be millions that nobody wants to read about. An excluded seed of a list has a record, since the list will be deleted.
 func (p *tally) fail(now time.Time, t *task, why crawl.Skip, detail string) {
 	if t.lookup != nil {
 		p.permits.abandonLookup(now, t, why, detail)
@@ -23,7 +23,7 @@ func (p *tally) fail(now time.Time, t *task, why crawl.Skip, detail string) {
 		return
 	}
 	t.item.Entry = p.rereads.BestWay(t.item.Entry)
-	if why != crawl.FailExcluded {
+	if e := t.item.Entry; why != crawl.FailExcluded || e.Path == "" && int(e.Seed) >= len(p.spec.Seeds) && !p.spec.IsRetry() {
 		var record bytes.Buffer
 		from := capture.Provenance{Entry: t.item.Entry, Lease: p.lease, SignedIn: p.terms.SignedIn, Charset: t.item.Details.Get(crawl.Charset)}
 		if !p.terms.Session.SignsIn() {

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/store/pack"
 )
 
@@ -74,7 +73,7 @@ func (b *Batch) Add(start, end int64, stored []byte) error {
 func (b *Batch) addLocked(e *Entry, encoded string) {
 	b.entries, b.end = append(b.entries, encoded), e.End()
 	b.bytes += int64(len(encoded)) + bytesPerEntry
-	if e.IsError() && e.Failure != string(crawl.FailScheme) {
+	if e.IsError() && !e.isUnwanted() {
 		b.errors = append(b.errors, encoded)
 	}
 }

@@ -133,9 +133,14 @@ func (e *Entry) isOwnFrame() bool {
 	return !crawl.IsNamedLikeAFile(e.URL) && (e.Kind == KindFrame || crawl.RegisteredDomain(weburl.Host(e.URL)) == crawl.RegisteredDomain(weburl.Host(e.Via)))
 }
 
+// isUnwanted reports whether the entry is of a seed that the crawl had no need to ask for.
+func (e *Entry) isUnwanted() bool {
+	return e.Failure == string(crawl.FailScheme) || e.Failure == string(crawl.FailExcluded)
+}
+
 // NeedsRetry reports whether a retry asks for the URL again: it was given up, cut short, or refused in a way that may pass.
 func (e *Entry) NeedsRetry() bool {
-	if e.Detail == DetailLive || e.Failure == string(crawl.FailScheme) {
+	if e.Detail == DetailLive || e.isUnwanted() {
 		return false
 	}
 	return !e.IsRobots() && (e.Failure != "" || e.Truncated != "" || e.Worth() == Refused || crawl.MayHaveExpired(e.URL, int(e.Status)))
@@ -151,6 +156,8 @@ func FailureStatus(why crawl.Skip) int64 {
 		return -9998
 	case crawl.FailRefused:
 		return -5002
+	case crawl.FailExcluded:
+		return -5001
 	}
 	return -2
 }

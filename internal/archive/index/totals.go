@@ -89,7 +89,7 @@ type Tally map[string]*Total
 
 // Count adds an entry to each of its totals.
 func (t Tally) Count(e *Entry) {
-	if e.IsRobots() || e.Kind == KindBuilt {
+	if e.IsRobots() || e.Kind == KindBuilt || e.Failure == string(crawl.FailExcluded) { // Most excluded URLs have no entry, so reports count them by the skips.
 		return
 	}
 	total := Total{Counts: countsOf(e)}
