@@ -4,7 +4,7 @@ package rules
 //
 // A record is written before any object of its list, so objects without one are garbage. It is
 // then completed, and crawls may name it until it is closed: by its user, or when it expires.
-// It is deleted once it is closed and no crawl has any of it left to read. Closing comes
+// It is deleted once it is closed and no unended crawl needs it. Closing comes
 // first so that naming a list need not write its record, and yet cannot race with its deletion.
 // A schedule that has named a list keeps it, and its runs may name it although it is closed.
 
@@ -132,7 +132,7 @@ func (s *SeedLists) Check(t *Tx, id, tenant string, size int64) error {
 		}
 	}
 	if s.accounts.tenant(t, tenant) != nil && (s.byID[id] == nil && lists >= maxSeedLists || bytes+size >= maxSeedListBytes) {
-		return fmt.Errorf("%w: the tenant has %d seed lists of %d bytes, and may have %d of %d; delete some, or wait until its crawls have read them",
+		return fmt.Errorf("%w: the tenant has %d seed lists of %d bytes, and may have %d of %d; delete some, or wait until its crawls have ended",
 			ErrRefused, lists, bytes, maxSeedLists, maxSeedListBytes)
 	}
 	return s.storage.checkRoom(t, tenant, size)
@@ -181,7 +181,7 @@ func (s *SeedLists) Expired(now time.Time) (ids []string) {
 	return ids
 }
 
-// Leftovers returns the records of closed lists that no crawl has yet to read, and no schedule names.
+// Leftovers returns the records of closed lists that no unended crawl needs, and no schedule names.
 func (s *SeedLists) Leftovers() (keys []Leftover) {
 	closed := map[string]bool{}
 	for id, list := range s.byID {
@@ -194,7 +194,7 @@ func (s *SeedLists) Leftovers() (keys []Leftover) {
 	}
 	for _, c := range s.crawls.byID {
 		if !s.crawls.hasEndedForGood(c) {
-			for _, ref := range c.unreadLists() {
+			for _, ref := range c.neededLists() {
 				delete(closed, ref.Id)
 			}
 		}
@@ -208,9 +208,10 @@ func (s *SeedLists) Leftovers() (keys []Leftover) {
 	return keys
 }
 
-func (c *crawlState) unreadLists() []*wire.SeedListRef {
+// neededLists are those that the crawl has yet to read, and the one with which it began, for whoever wants to copy the crawl.
+func (c *crawlState) neededLists() []*wire.SeedListRef {
 	read := c.head.GetPosition().GetSeedsRead()
-	return slices.DeleteFunc(slices.Clone(c.record.GetLists()), func(ref *wire.SeedListRef) bool { return ref.First+ref.Seeds <= read })
+	return slices.DeleteFunc(slices.Clone(c.record.GetLists()), func(ref *wire.SeedListRef) bool { return ref.First > 0 && ref.First+ref.Seeds <= read })
 }
 
 func seedCount(record *wire.CrawlRecord, inline []string) int64 {
@@ -259,7 +260,7 @@ func (s *SeedLists) AddSeeds(t *Tx, id, key, list string, reach SessionReach) er
 	if err := cmp.Or(err, refusal); err != nil {
 		return err
 	}
-	record.Lists = c.unreadLists()
+	record.Lists = c.neededLists()
 	if _, err := s.attach(t, record, list, seedCount(c.record, c.seeds)); err != nil {
 		return err
 	}

@@ -24,21 +24,17 @@ const upload = (text, query, tenant) => ask(`/v1/seed-lists${query}`, text, tena
   return ask(`/v1/seed-lists${query}`, text, tenant);
 });
 
-// A form has room for so many seeds. A longer list is best given as the file that it came from.
+// A form has room for so many seeds. It keeps a longer list out of sight.
 const mostRecovered = 50_000;
 
 // seedsOf returns a crawl's seeds, and how many it cannot tell. The crawl shows only those of its request.
-// The others, which were added or lay in a list, are in its report once they have been tried.
+// If they are too many for a form, it returns them as seedsOfSchedule does.
 export async function seedsOf(crawl) {
   if (crawl.retry) return { urls: crawl.retry.seeds ?? [], lacking: 0 };
-  let urls = crawl.seeds;
-  if (crawl.seed_count > urls.length && crawl.seed_count <= mostRecovered) {
-    const report = await call("GET", path`/v1/crawls/${crawl.id}/report` + (crawl.seed_count <= 1000 ? "?top=1000" : ""), { timeoutMs: 120_000 });
-    const given = new Set(urls.map((url) => url.replace(/\/$/, ""))); // The report adds a scheme to those that have none.
-    const others = report.seeds.filter(({ name }) => /^https?:/.test(name) && !given.has(name.replace(/^https?:\/\/|\/$/g, "")));
-    urls = [...new Set([...urls, ...others.map((seed) => (seed.by_http ? seed.name.slice("http://".length) : seed.name))])];
-  }
-  return { urls, lacking: Math.max(crawl.seed_count - urls.length, 0) };
+  if (crawl.seed_count <= crawl.seeds.length) return { urls: crawl.seeds, lacking: 0 };
+  const lines = (await call("GET", path`/v1/crawls/${crawl.id}/seeds`, { timeoutMs: 3_600_000 })).split("\t\n").slice(0, -1);
+  const urls = [...new Set(lines)], lacking = Math.max(crawl.seed_count - lines.length, 0);
+  return urls.length > mostRecovered ? { lacking, kept: { count: urls.length, read: async () => ({ urls }) } } : { urls, lacking };
 }
 
 async function readSeeds(schedule, tenant) {
@@ -90,7 +86,7 @@ export function seedFields({ urls = [], lacking = 0, kept, version } = {}, { ten
   kind.onchange = describe;
 
   async function addToKept() {
-    const { seeds, count } = await preview(typed.value);
+    const { seeds, count } = typed.value.trim() ? await preview(typed.value) : { seeds: [], count: 0 };
     if (count > seeds.length) throw wrong("seeds", `Add at most ${format.count(seeds.length)} at a time here.`);
     const old = await kept.read();
     version = old.version;
@@ -111,7 +107,7 @@ export function seedFields({ urls = [], lacking = 0, kept, version } = {}, { ten
 
   const fields = [
     lacking > 0 && h("p", { class: "notice" },
-      `These are ${format.count(urls.length)} of the ${format.count(urls.length + lacking)} seeds that it was given. The others are repeats, or lie in a list that cannot be shown. What you give here takes the place of all.`),
+      `This lacks ${format.count(lacking)} of the seeds that the crawl was given. Those are repeats, or the crawl never came to them and their list has been deleted.`),
     kept ? field("Seeds to add", typed, `Its ${format.plural(kept.count, "seed")} cannot be shown here. They stay.`)
       : field("Seeds", typed, "The addresses to start from, one on each line, or a table pasted from a spreadsheet."),
     field(kept ? "Or a file that replaces them all" : "Or a file of them", file, ["Text or CSV. ", notes]),

@@ -50,6 +50,7 @@ func (s *Service) addOutputRoutes(r *httpapi.Router) {
 	report := reportOutput().route(outputReplies(r, "application/json", r.Schema(reflect.TypeFor[export.Report]())))
 	report.Details += " To poll, use ?top=. That is cheap at any size."
 	httpapi.Add(r, report, s.report)
+	s.addSeedsRoute(r)
 	httpapi.Add(r, httpapi.Route{ID: "get-activity", Method: http.MethodGet, Path: "/v1/crawls/{id}/activity", Access: httpapi.Reader,
 		Shows:   httpapi.ShowsTopic(rules.TopicCrawls),
 		Summary: "Show the latest URLs, errors and busiest hosts. It is cheap to poll at any size"}, s.activity)
