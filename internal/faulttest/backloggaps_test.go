@@ -224,3 +224,43 @@ func TestAWatchDoesNotFetchAgainWhatOnlyDeletedRunsKnewOf(t *testing.T) {
 		})
 	}
 }
+
+func TestAWatchGetsWhatItHasSkippedForACrawlThatIsDeletedDuringTheRun(t *testing.T) {
+	t.Parallel()
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		o, slow := n.openWithSection(0), n.open(outlet{latency: 20 * second})
+		n.links(o, "/archive", "/story/1")
+		other := n.crawlFrom(`"scope": {"kind": "host"}`, o.url("/archive"))
+		n.links(o, "/", "/story/1", slow.url("/a.jpg"))
+		c := n.submit(o, onlyNew)
+		n.await("it has skipped the story", func() bool { n.call("GET /v1/crawls/"+c.ID, "", &c); return c.Skips[crawl.SkipInCollection] > 0 })
+		if n.delete(other); c.State.Ended() {
+			n.Fatal("it has ended too early")
+		}
+		n.ended(c)
+		n.links(o, "/")
+		n.crawl(o, onlyNew)
+		n.wantAskedFor(o, "/story/1", true)
+	})
+}
+
+func TestAWatchGoesOnWhenItsClaimsAreLost(t *testing.T) {
+	t.Parallel()
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		o, _ := n.leaveBacklog(20, cutShort)
+		saver := n.crawl(o, onlyNew)
+		time.Sleep(10 * time.Minute)
+		n.lose("collections/", ".claims")
+		n.lose("collections/", ".claims-twin")
+		n.delete(saver)
+		if c := n.crawl(o, onlyNew); !warnsOfBacklogGaps(c) {
+			n.Errorf("the run warns %+v", c.Warnings)
+		}
+		n.wantAskedFor(o, "/story/20", true)
+		time.Sleep(10 * time.Minute)
+		n.crawl(o, onlyNew)
+		if c := n.crawl(o, onlyNew); warnsOfBacklogGaps(c) {
+			n.Errorf("a later run still warns %+v", c.Warnings)
+		}
+	})
+}
