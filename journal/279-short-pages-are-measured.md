@@ -23,7 +23,7 @@ One run each, on made-up sites. No real site was crawled.
 | | before | now |
 |---|---|---|
 | the 22 sites of entry 160: right, wrong with a warning, wrong without | 17, 5, 0 | 17, 5, 0 |
-| their requests | 641 | 691 |
+| their requests | 641 | 691, and 680 in a later run |
 | the one of them that keeps nothing | 14 | 16 |
 | `HEAD`s at seven sound sites of 15 pages, with greetings, banners and random offers | 0 | 4 to 12, and no warning |
 | `HEAD`s at a site with teasers, and at one with a lone notice | 0 | 12 and 15, and a warning |
