@@ -25,6 +25,8 @@ type Root struct {
 	token int64
 	log   *log // only the goroutine that commits uses it
 
+	wasWhole bool // the log has a frontier, which the parts have taken over. Likewise
+
 	mu            sync.Mutex
 	state         *root.Root
 	version       int64
@@ -42,7 +44,7 @@ func OpenRoot(ctx context.Context, objects store.Store, a *wire.Assignment, cloc
 		return nil, err
 	}
 	return &Root{
-		crawl: a.Crawl, token: a.Head.Token, version: a.Version,
+		crawl: a.Crawl, token: a.Head.Token, version: a.Version, wasWhole: root.WasWhole(stored.Entries),
 		log: newLog(stored, a.Head, clock(), nil), state: root.Open(clock(), settings, a.Head.GetPosition(), stored.Entries),
 	}, nil
 }
@@ -97,7 +99,9 @@ func (r *Root) BeginCommit(now time.Time) *PendingCommit {
 		}
 		return nil
 	}
-	c.keep, c.frontier = r.log.keep(now), &frontier.PendingCommit{}
+	if c.keep, c.frontier = r.log.keep(now), new(frontier.PendingCommit); r.wasWhole {
+		c.keep, r.wasWhole = 0, false
+	}
 	next := r.state.BeginCommit(now, c.isCheckpoint())
 	next.Position.Sequence = r.log.position.GetSequence() + 1
 	c.commit.Position, c.commit.Ending, c.commit.Reason, c.commit.Conclusion = next.Position, next.Ending, next.Reason, next.Conclusion

@@ -523,7 +523,7 @@ type Totals struct {
 	Parts        int32                  `protobuf:"varint,1,opt,name=parts,proto3" json:"parts,omitempty"`
 	Saved        int64                  `protobuf:"varint,2,opt,name=saved,proto3" json:"saved,omitempty"`
 	Failed       int64                  `protobuf:"varint,3,opt,name=failed,proto3" json:"failed,omitempty"`
-	ArchiveBytes int64                  `protobuf:"varint,4,opt,name=archive_bytes,json=archiveBytes,proto3" json:"archive_bytes,omitempty"`
+	ArchiveBytes int64                  `protobuf:"varint,4,opt,name=archive_bytes,json=archiveBytes,proto3" json:"archive_bytes,omitempty"` // what the crawl's archive is longer than the asking part's own
 	LinkedFiles  int64                  `protobuf:"varint,5,opt,name=linked_files,json=linkedFiles,proto3" json:"linked_files,omitempty"`
 	Tiles        int64                  `protobuf:"varint,6,opt,name=tiles,proto3" json:"tiles,omitempty"`
 	Pending      int64                  `protobuf:"varint,7,opt,name=pending,proto3" json:"pending,omitempty"`

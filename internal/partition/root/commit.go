@@ -45,13 +45,14 @@ func (r *Root) BeginCommit(now time.Time, checkpoint bool) *Commit {
 	}
 	c.Position = sum(positions)
 	if !r.covers(adopted) {
-		c.Position.SeedsRead, c.Position.Unsaved = 0, wire.Unsaved_UNSAVED_PARTLY_NAMED
+		c.Position.SeedsRead, c.Position.Unsaved = r.position.GetSeedsRead(), wire.Unsaved_UNSAVED_PARTLY_NAMED
 	}
 	c.Ending, c.Reason = r.ending(now)
 	if c.Ending == wire.Ending_FINISH {
 		c.Conclusion = r.conclusion()
 	}
 	listed := r.listedURLs(c.Position.SeedsRead)
+	// A split moves pending URLs to a part that is adopted later, and no count may fall.
 	if c.Position.Discovered = max(c.Position.Discovered, r.position.GetDiscovered()); c.Ending == wire.Ending_FINISH || !r.settings.Run {
 		c.Position.Discovered = max(c.Position.Discovered, listed)
 	}
@@ -129,7 +130,7 @@ func (r *Root) partsHaveStopped(now time.Time) bool {
 			return now.Sub(r.stopping) >= stopGrace
 		}
 	}
-	return released >= r.settings.Parts || now.Sub(r.stopping) >= silentPart
+	return released == len(r.parts) && r.covers(adopted) || now.Sub(r.stopping) >= silentPart
 }
 
 // conclusion has the sums of the counts that any part's conclusion replaces.

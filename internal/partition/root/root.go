@@ -11,6 +11,9 @@
 //   - The root confirms and grants only what it has committed itself. So a new root learns all the rest from the next reports.
 //   - All of this happens within one epoch of the ledger. A restored ledger has a prefix of everybody's commits, and all begin again from that.
 //
+// A split copies a part's head, and both halves begin from that one log. The part keeps the lower half of its buckets, and a new part, whose
+// counts begin at zero, gets the rest. A crawl that was not divided is split in the same way, and its own head becomes the root's.
+//
 // The root's work grows with the parts and their commits, and not with their pages.
 package root
 
@@ -48,6 +51,8 @@ type Root struct {
 	parts    []*part        // by their first buckets
 	spans    []*wire.Span   // adopted, and not yet in a commit
 	position *wire.Position // as committed
+
+	archiveBytes int64 // with all that is adopted
 }
 
 // A part is what the root knows of one. Only adopted and committed outlive the root's holder.
@@ -64,7 +69,7 @@ type part struct {
 
 // Open returns a root as its log has left it.
 func Open(now time.Time, s Settings, position *wire.Position, log []*wire.LogEntry) *Root {
-	r := &Root{opened: now, position: position}
+	r := &Root{opened: now, position: position, archiveBytes: position.GetArchiveBytes()}
 	latest := map[int32]*wire.AdoptedPart{}
 	for _, entry := range log {
 		for _, a := range entry.Adopted {
@@ -74,10 +79,17 @@ func Open(now time.Time, s Settings, position *wire.Position, log []*wire.LogEnt
 	for a := range maps.Values(latest) {
 		r.parts = append(r.parts, &part{adopted: a, taken: a, committed: a})
 	}
+	if WasWhole(log) {
+		whole := &wire.AdoptedPart{Number: 1, EndBucket: wire.AllBuckets, Position: withoutLog(position)}
+		r.parts = []*part{{adopted: whole, committed: whole}}
+	}
 	r.sortParts()
 	r.Update(now, s)
 	return r
 }
+
+// WasWhole reports whether a root's log is still that of the crawl before its first split. The root's next commit must then be a checkpoint.
+func WasWhole(log []*wire.LogEntry) bool { return len(log) > 0 && len(log[0].Frontier) > 0 }
 
 func (r *Root) sortParts() {
 	slices.SortFunc(r.parts, func(a, b *part) int {
@@ -106,16 +118,15 @@ func numberOf(report *wire.PartReport) int32 { return int32(wire.PartitionID(rep
 // Adopt takes a report of the root's epoch, unless the root has had a later one.
 func (r *Root) Adopt(now time.Time, report *wire.PartReport) error {
 	p := r.find(numberOf(report))
-	var before *wire.AdoptedPart
-	if p != nil {
-		before = p.adopted
-	}
-	ahead := cmp.Compare(report.Position.GetSequence(), before.GetPosition().GetSequence())
-	if report.Position == nil || ahead < 0 || p != nil && cmp.Or(ahead, cmp.Compare(report.Token, p.token), cmp.Compare(report.Number, p.number)) <= 0 {
+	if report.Position.GetSequence() == 0 || p == nil && r.overlaps(report) || p != nil && !p.precedes(report) {
 		return nil
 	}
-	if ahead > 0 {
-		spans, err := spansBetween(report.Spans, before.GetPosition().GetArchiveBytes(), report.Position.ArchiveBytes)
+	if p == nil || report.Position.Sequence > p.adopted.Position.Sequence {
+		before := beginningOf(report)
+		if p != nil {
+			before = p.adopted
+		}
+		spans, err := spansBetween(report.Spans, before.Position.ArchiveBytes, report.Position.ArchiveBytes)
 		if err != nil {
 			return fmt.Errorf("%w of %s: %w", ErrReport, report.Part, err)
 		}
@@ -124,14 +135,35 @@ func (r *Root) Adopt(now time.Time, report *wire.PartReport) error {
 			r.parts = append(r.parts, p)
 		}
 		p.adopted = adoptedAt(report, before)
+		r.archiveBytes += report.Position.ArchiveBytes - before.Position.ArchiveBytes
 		r.sortParts()
-	} else if p == nil {
-		return nil
 	}
 	p.status, p.token, p.number, p.heard = report.Status, report.Token, report.Number, now
 	p.outbox.add(report)
 	r.grant(p)
 	return nil
+}
+
+// precedes reports whether all that the root has heard of a part is older than a report.
+func (p *part) precedes(report *wire.PartReport) bool {
+	return cmp.Or(cmp.Compare(p.adopted.Position.Sequence, report.Position.Sequence), cmp.Compare(p.token, report.Token), cmp.Compare(p.number, report.Number)) < 0
+}
+
+// overlaps is true of a new part until the root has adopted the split. Until then both halves count the same pending URLs.
+func (r *Root) overlaps(report *wire.PartReport) bool {
+	return slices.ContainsFunc(r.parts, func(p *part) bool {
+		return p.adopted.FirstBucket < report.EndBucket && report.FirstBucket < p.adopted.EndBucket
+	})
+}
+
+// beginningOf returns a part as it was before its first page. Nothing of it is confirmed yet, so its report has all its spans.
+// Their offsets go on from those of the part from which it was split.
+func beginningOf(report *wire.PartReport) *wire.AdoptedPart {
+	start := report.Position.ArchiveBytes
+	if len(report.Spans) > 0 {
+		start = report.Spans[0].Start
+	}
+	return &wire.AdoptedPart{Position: &wire.Position{ArchiveBytes: start}}
 }
 
 // spansBetween returns exactly the spans from one offset of a part's archive to another.
@@ -184,6 +216,7 @@ func (r *Root) Answer(report *wire.PartReport) *wire.PartAnswer {
 	if answer.Others = r.totalsBeside(p); p == nil {
 		return answer
 	}
+	answer.Others.ArchiveBytes -= p.adopted.Position.ArchiveBytes
 	at := p.committed.GetPosition()
 	answer.AdoptedSequence, answer.AdoptedBytes, answer.AdoptedSettled = at.GetSequence(), at.GetArchiveBytes(), at.GetSaved()+at.GetFailed()
 	answer.Granted, answer.LimitVersion, answer.Short = p.committed.GetGranted(), p.committed.GetState().GetLimitVersion(), r.isShort()
@@ -195,13 +228,13 @@ func (r *Root) Answer(report *wire.PartReport) *wire.PartAnswer {
 func (r *Root) totalsBeside(asker *part) *wire.Totals {
 	embeds, underWay := r.mailUnderWay()
 	unsure := underWay || !r.covers(adopted)
-	t := &wire.Totals{Parts: int32(max(r.settings.Parts, len(r.parts)) - 1), Embeds: embeds, Fetching: unsure, Working: unsure, Own: unsure}
+	t := &wire.Totals{Parts: int32(r.partCount() - 1), ArchiveBytes: r.archiveBytes, Embeds: embeds, Fetching: unsure, Working: unsure, Own: unsure}
 	for _, p := range r.parts {
 		if p == asker {
 			continue
 		}
 		at, s := p.adopted.Position, p.status
-		t.Saved, t.Failed, t.ArchiveBytes = t.Saved+at.Saved, t.Failed+at.Failed, t.ArchiveBytes+at.ArchiveBytes
+		t.Saved, t.Failed = t.Saved+at.Saved, t.Failed+at.Failed
 		t.LinkedFiles, t.Tiles = t.LinkedFiles+at.LinkedFiles, t.Tiles+at.Tiles
 		if s == nil {
 			s = &wire.PartStatus{Fetching: true, Working: true, Own: true, Pending: pending(at)}
@@ -212,9 +245,12 @@ func (r *Root) totalsBeside(asker *part) *wire.Totals {
 	return t
 }
 
+// partCount may lack parts that splits have made since the root was assigned.
+func (r *Root) partCount() int { return max(r.settings.Parts, len(r.parts)) }
+
 // Heard returns how many parts have reported since a time, and how many the crawl has. A root that is younger has heard of all.
 func (r *Root) Heard(since time.Time) (heard, parts int) {
-	parts = max(r.settings.Parts, len(r.parts))
+	parts = r.partCount()
 	if r.opened.After(since) {
 		return parts, parts
 	}

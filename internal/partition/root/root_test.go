@@ -111,7 +111,7 @@ func TestAStoppedRootWaitsOnlyForPartsThatStillReport(t *testing.T) {
 func TestAReportWithAHoleInItsArchiveIsRefused(t *testing.T) {
 	r := Open(time.Time{}, Settings{Run: true, Parts: 2}, nil, nil)
 	report := reportOf(1, &wire.Position{Saved: 2, ArchiveBytes: 20}, nil)
-	report.Spans = []*wire.Span{{Start: 10, Ref: &wire.Ref{Length: 10}}}
+	report.Spans = []*wire.Span{{Start: 0, Ref: &wire.Ref{Length: 5}}, {Start: 10, Ref: &wire.Ref{Length: 10}}}
 	if err := r.Adopt(time.Time{}, report); !errors.Is(err, ErrReport) || r.IsDue(time.Time{}) {
 		t.Errorf("the error is %v", err)
 	}

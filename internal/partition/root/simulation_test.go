@@ -16,7 +16,7 @@ import (
 )
 
 // The real root runs against parts that are a few lines long. Holders crash, or live on after they were replaced. Messages are
-// lost, doubled and reordered, max_pages is lowered, and the ledger falls back to an earlier state. A page has other links at each fetch.
+// lost, doubled and reordered, parts split, max_pages is lowered, and the ledger falls back to an earlier state. A page has other links at each fetch.
 
 const urls = 64
 
@@ -27,8 +27,10 @@ func bucketOf(url int) int32 { return int32(url * 37 % urls * wire.AllBuckets / 
 // A toyPart is what a part's head and log hold. Each page is a span of one byte, whose object names the page and its links.
 type toyPart struct {
 	number, first, end int32
-	seen, queue        urlSet
+	seen, queue, news  urlSet
 	sequence, saved    int64
+	bytes              int64 // of its archive
+	isNarrowed         bool  // by a split, since its last commit
 	letters            int64 // that it has taken
 	spans              []*wire.Span
 	outbox             []*wire.Batch
@@ -108,7 +110,7 @@ func (w *world) start(number int32) {
 		h.root = Open(time.Time{}, l.settings, l.position, l.log)
 		return
 	}
-	h.part, h.done, h.dirty = l.parts[number-1].clone(), l.parts[number-1], l.parts[number-1].sequence == 0
+	h.part, h.done, h.dirty = l.parts[number-1].clone(), l.parts[number-1], l.parts[number-1].sequence == 0 || l.parts[number-1].isNarrowed
 	if p := &h.part; p.limitVersion != l.settings.LimitVersion {
 		p.limitVersion, p.savedBefore, p.returned, h.dirty = l.settings.LimitVersion, p.saved, 0, true
 	}
@@ -150,7 +152,7 @@ func (w *world) fetch(h *toyHolder) {
 	if p.queue == 0 || h.room() <= 0 {
 		return
 	}
-	url, links, mailed := bits.TrailingZeros64(p.queue), urlSet(0), 0
+	url, links, mailed, news := bits.TrailingZeros64(p.queue), urlSet(0), 0, 0
 	for range 1 + w.IntN(3) {
 		link := w.IntN(urls)
 		if links |= 1 << link; p.has(link) {
@@ -159,11 +161,11 @@ func (w *world) fetch(h *toyHolder) {
 			h.parcels, mailed = append(h.parcels, &wire.Parcel{Bucket: bucketOf(link), Data: []byte{byte(link)}}), mailed+1
 		}
 	}
-	if w.IntN(10) == 0 {
-		h.parcels, mailed = append(h.parcels, &wire.Parcel{Bucket: -1}), mailed+len(w.now().parts)-1
+	if w.IntN(10) == 0 { // All parts must hear of this page.
+		h.parcels, p.news, news = append(h.parcels, &wire.Parcel{Bucket: -1, Data: []byte{byte(url)}}), p.news|1<<url, 1
 	}
-	p.spans = append(p.spans, &wire.Span{Start: p.saved, Ref: &wire.Ref{Object: fmt.Sprint(url, links, mailed), Length: 1}})
-	p.queue, p.saved, h.dirty = p.queue&^(1<<url), p.saved+1, true
+	p.spans = append(p.spans, &wire.Span{Start: p.bytes, Ref: &wire.Ref{Object: fmt.Sprint(url, links, mailed, news), Length: 1}})
+	p.queue, p.saved, p.bytes, h.dirty = p.queue&^(1<<url), p.saved+1, p.bytes+1, true
 }
 
 func (w *world) commitPart(h *toyHolder) {
@@ -171,11 +173,34 @@ func (w *world) commitPart(h *toyHolder) {
 		return
 	}
 	p := &h.part
+	p.isNarrowed = false
 	if p.sequence++; len(h.parcels) > 0 {
 		p.outbox, p.lastBatch = append(p.outbox, &wire.Batch{Sequence: p.sequence, Parcels: h.parcels}), p.sequence
 	}
 	h.done, h.dirty, h.parcels = p.clone(), false, nil
 	w.write().parts[h.number-1] = h.done
+}
+
+// split is the ledger's copy of a head, and what each half makes of that when it is opened.
+func (w *world) split(h *toyHolder) {
+	if w.commitPart(h); h.dirty || h.part.end-h.part.first < 2 || len(w.now().parts) >= 8 || !w.mayCommit(h) {
+		return
+	}
+	l := w.write()
+	lower, middle := l.parts[h.number-1], (h.part.first+h.part.end)/2
+	upper := toyPart{
+		number: int32(len(l.parts) + 1), first: middle, end: lower.end, sequence: lower.sequence, bytes: lower.bytes, news: lower.news,
+		cursors: maps.Clone(lower.cursors), limitVersion: lower.limitVersion, isNarrowed: true,
+	}
+	for url := range urls {
+		if upper.has(url) {
+			upper.seen, upper.queue, lower.queue = upper.seen|lower.seen&(1<<url), upper.queue|lower.queue&(1<<url), lower.queue&^(1<<url)
+		}
+	}
+	upper.cursors[lower.number], lower.end, lower.isNarrowed = lower.lastBatch, middle, true
+	l.parts[h.number-1] = lower
+	l.parts = append(l.parts, upper)
+	w.tokens[h.number]++
 }
 
 func (w *world) report(h *toyHolder) {
@@ -190,9 +215,9 @@ func (w *world) report(h *toyHolder) {
 			Done: !h.dirty && (p.queue == 0 || limit != nil && h.answer.GetSaved() >= *limit),
 		},
 	}
-	if p.sequence > 0 {
+	if p.sequence > 0 && !p.isNarrowed {
 		r.Position = &wire.Position{
-			Sequence: p.sequence, Saved: p.saved, ArchiveBytes: p.saved, Discovered: int64(bits.OnesCount64(p.seen)), Skips: map[string]int64{"letters": p.letters},
+			Sequence: p.sequence, Saved: p.saved, ArchiveBytes: p.bytes, Discovered: p.saved + int64(bits.OnesCount64(p.queue)), Skips: map[string]int64{"letters": p.letters},
 		}
 	}
 	r.Outbox = slices.DeleteFunc(slices.Clone(p.outbox), func(b *wire.Batch) bool { return b.Sequence <= r.OutboxAfter })
@@ -214,8 +239,11 @@ func (w *world) hear(h *toyHolder, m message) {
 				continue
 			}
 			for _, parcel := range b.Parcels {
-				if p.letters++; parcel.Bucket >= 0 {
-					p.admit(int(parcel.Data[0]))
+				if url := int(parcel.Data[0]); parcel.Bucket < 0 {
+					p.news |= 1 << url
+				} else if p.has(url) {
+					p.admit(url)
+					p.letters++
 				}
 			}
 			p.cursors[mail.From], h.dirty = b.Sequence, true
@@ -307,6 +335,8 @@ func (w *world) step(harm bool) {
 		w.fetch(h)
 	case n < 780 && h.number > 0:
 		w.report(h)
+	case n < 900 && h.number > 0 && harm && w.IntN(40) == 0:
+		w.split(h)
 	case n < 900 && h.number > 0:
 		w.commitPart(h)
 	case n < 780:
@@ -322,8 +352,9 @@ func (w *world) step(harm bool) {
 		}
 	case n < 978:
 		w.end(h)
-	case n < 992:
+	case n < 992 && h.epoch == w.epoch:
 		w.start(h.number)
+	case n < 992:
 	case n < 995:
 		w.history, w.epoch = w.history[:1], w.epoch+1
 	case n == 999 && w.now().reason == nil:
@@ -363,12 +394,13 @@ func TestTheArchiveIsExactWhateverBecomesOfHoldersMessagesAndTheLedger(t *testin
 			}
 		}
 		l, saved, letters := w.history[0], urlSet(0), int64(0)
+		var announced urlSet
 		for _, span := range l.archive {
-			var url, links, mailed uint64
-			if _, err := fmt.Sscan(span.Ref.Object, &url, &links, &mailed); err != nil || saved&(1<<url) != 0 {
+			var url, links, mailed, news uint64
+			if _, err := fmt.Sscan(span.Ref.Object, &url, &links, &mailed, &news); err != nil || saved&(1<<url) != 0 {
 				t.Fatalf("seed %d has saved %s twice: %v", seed, span.Ref.Object, err)
 			}
-			saved, linked, letters = saved|1<<url, linked|links, letters+int64(mailed)
+			saved, linked, letters, announced = saved|1<<url, linked|links, letters+int64(mailed), announced|news<<url
 		}
 		at, limit := l.position, l.settings.MaxPages
 		switch atLimit := *l.reason == crawl.ReasonMaxPages; {
@@ -376,6 +408,8 @@ func TestTheArchiveIsExactWhateverBecomesOfHoldersMessagesAndTheLedger(t *testin
 			t.Errorf("seed %d counts %v for %d pages with %d links and %d letters", seed, at, len(l.archive), bits.OnesCount64(linked), letters)
 		case limit != nil && at.Saved > *limit, atLimit && (limit == nil || at.Saved != *limit):
 			t.Errorf("seed %d has saved %d pages, which is not its max_pages", seed, at.Saved)
+		case slices.ContainsFunc(l.parts, func(p toyPart) bool { return p.news != announced }):
+			t.Errorf("seed %d has a part that lacks mail for all", seed)
 		case saved&^linked != 0, !atLimit && saved != linked:
 			t.Errorf("seed %d has saved %x, and has links to %x", seed, saved, linked)
 		}

@@ -111,7 +111,7 @@ func (h *holder) commit(p *partition.Partition, pending *partition.PendingCommit
 func (h *holder) ship(pending *partition.PendingCommit) (commit *wire.Commit, result *wire.CommitResult, err error) {
 	write := func(w *pack.Writer) *wire.Commit {
 		commit = pending.Write(w)
-		commit.Epoch = h.epoch
+		commit.Epoch, commit.Split = h.epoch, commit.Ending == wire.Ending_RELEASE && h.splits.Load()
 		h.askForStandby(commit)
 		h.copyIfWorthIt(commit)
 		commit.Slow = h.partition.Load().IsSlow()

@@ -281,7 +281,9 @@ func (c *Crawls) Move(moves []*wire.Move) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, move := range moves {
-		if h := c.currentLocked(move.Crawl); h != nil {
+		if h := c.currentLocked(move.Crawl); h != nil && move.Split {
+			h.split(move.Successor)
+		} else if h != nil {
 			h.handOver(move.Successor)
 		} else if r := c.roots[move.Crawl]; r != nil {
 			r.handOver(move.Successor)

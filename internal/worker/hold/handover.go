@@ -4,6 +4,7 @@ package hold
 // of the log. The partition then decides when to wind down: see partition/handover.go.
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -25,6 +26,8 @@ const (
 	copyIfLate            = timing.RenewEvery / 2
 	// successorPatience is how long a hand-over waits for that copy. Without one, the successor reads the store.
 	successorPatience = timing.SilentAfter
+	// splitAfter keeps a holder from obeying an order to split that was meant for the one before it.
+	splitAfter = 2 * timing.SilentAfter
 	// maxBlindHolders bounds the moves of a new crawl while no worker reaches any site.
 	maxBlindHolders = 2
 )
@@ -34,6 +37,14 @@ var errStuck = fmt.Errorf("a hand-over cannot wait for the store any longer: %w"
 
 // errUnconnected does the same for a new crawl, which has none.
 var errUnconnected = fmt.Errorf("its first connection gets no reply, so it tries another worker: %w", frontier.ErrLost)
+
+// split hands the partition over, to this worker if no other is named, and has the ledger copy its head for a new part.
+func (h *holder) split(successor string) {
+	if _, leaving := h.orders(); leaving == nil && h.divisible.Load() && time.Since(h.began) > splitAfter {
+		h.splits.Store(true)
+		h.handOver(cmp.Or(successor, h.cfg.Session.Lease()))
+	}
+}
 
 // askForStandby has a commit ask for one, if the crawl is long or is to be handed over.
 func (h *holder) askForStandby(commit *wire.Commit) {
