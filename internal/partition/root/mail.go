@@ -72,12 +72,13 @@ func (r *Root) isTaken(of view, from *part, b *batch) bool {
 
 // forgetDelivered drops a sender's first batches for as long as the root has committed that they are taken. The next root
 // must know that too: it would otherwise find a receiver idle at an older commit, and the sender's outbox empty.
+// It must have committed the sender's commit as well, or a batch for the other half of a split would seem to be for nobody.
 func (r *Root) forgetDelivered(from *part) {
 	if !r.covers(committed) {
 		return
 	}
 	n := 0
-	for n < len(from.batches) && r.isTaken(committed, from, from.batches[n]) {
+	for n < len(from.batches) && from.batches[n].sequence <= from.committed.Position.Sequence && r.isTaken(committed, from, from.batches[n]) {
 		n++
 	}
 	from.batches = slices.Delete(from.batches, 0, n)
