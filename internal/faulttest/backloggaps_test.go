@@ -264,3 +264,24 @@ func TestAWatchGoesOnWhenItsClaimsAreLost(t *testing.T) {
 		}
 	})
 }
+
+func TestAWatchSearchesACrawlThatIsMovedInAndOlderThanItsRuns(t *testing.T) {
+	t.Parallel()
+	for _, runs := range []int{1, 12} {
+		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+			o := n.openWithSection(0)
+			n.links(o, "/", stories(1, 20)...)
+			var older api.Crawl
+			n.call("POST /v1/crawls", fmt.Sprintf(`{"seeds": [%q], "limits": {"max_pages": 8}}`, o.url("/")), &older)
+			n.ended(older)
+			n.links(o, "/")
+			for range runs {
+				n.crawl(o, onlyNew)
+			}
+			time.Sleep(10 * time.Minute)
+			n.move(older, "news")
+			n.crawl(o, onlyNew)
+			n.wantAskedFor(o, "/story/20", true)
+		})
+	}
+}

@@ -11,6 +11,8 @@ Still wrong: A watch does not recover the links that a seed's script wrote if th
 
 For the cases that are left, a run still searches the earlier runs, and warns `backlog_incomplete`.
 
+A crawl that is moved in was once reported to be passed over if it is older than the watch's last run. `TestAWatchSearchesACrawlThatIsMovedInAndOlderThanItsRuns` does not show that, after 1 or 12 runs.
+
 **Cost.** The run cannot tell whether anything is missing, so a watch also warns after a harmless deletion or move.
 
 **Test.** `TestLinksThatASeedsScriptWroteComeBackWhenTheRunThatSavedThemLeaves`, `TestAShallowWatchKeepsItsPagesWhenADeeperCrawlIsDeleted`, `TestAWatchDoesNotFetchAgainWhatOnlyDeletedRunsKnewOf` and `TestARunWarnsOnceIfItsBacklogMayBeIncomplete` in `internal/faulttest`. `TestLinksThatASeedsScriptWroteFollowTheirCrawlIntoACollection` is expected to fail.

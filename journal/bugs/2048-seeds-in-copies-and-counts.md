@@ -7,8 +7,8 @@ Still wrong: `progress.failed` counts the try by https of a seed without a schem
 
 **Cause.** The dashboard took the seeds from the crawl's report, which has only those that have been tried, and a list was deleted as soon as it had been read. For the second, reports and the command line subtract `skips.other_scheme`, and the API's count does not.
 
-**Fix.** `GET /v1/crawls/ID/seeds` reads a crawl's lists while they exist, and else the seeds' records. A crawl keeps its first list until it ends. The dashboard copies from there, whatever the number of seeds.
+**Fix.** `GET /v1/crawls/ID/seeds` reads a crawl's lists while they exist, and else the seeds' records. A crawl keeps its first list until it ends. The dashboard copies from there. The browser holds the whole text, and we have tried only 50,001 seeds.
 
 The count is not mended. To subtract `other_scheme` from `failed` and from `discovered` would make `discovered` fall, since it rises when the URL by http is queued. To leave that URL out of `discovered` from the start needs a stored note of each pair that is still open, and the frontier cannot say at once whether the URL is new. If it is also a seed or a link, `discovered` has already shown both.
 
-**Test.** `TestACrawlGivesBackAllItsSeedsBeforeAndAfterItsListIsDeleted` in `internal/faulttest`. `TestASeedWithoutASchemeThatHTTPHasServedDoesNotCountAsFailed` is expected to fail.
+**Test.** `TestACrawlGivesBackAllItsSeedsBeforeAndAfterItsListIsDeleted` in `internal/faulttest`, and `TestACopyHasAllTheSeedsOfALongListThatTheCrawlHasNotTried` in the dashboard. `TestASeedWithoutASchemeThatHTTPHasServedDoesNotCountAsFailed` is expected to fail.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"path"
 	"strings"
 	"testing"
 
@@ -124,6 +125,32 @@ func TestAListedSeedWithoutASchemeIsNoFailureAndStaysBare(t *testing.T) {
 	b.focus("Seeds")
 	if seeds := b.js(`document.activeElement.value.split("\n").sort().join(" ")`); seeds != "http://a.test/ town.test/a town.test/b" {
 		t.Errorf("it would crawl %s", seeds)
+	}
+}
+
+func TestACopyHasAllTheSeedsOfALongListThatTheCrawlHasNotTried(t *testing.T) {
+	needChromium(t)
+	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, r.URL) }))
+	defer site.Close()
+	cluster := localtest.StartWith(t, "*.test="+site.Listener.Addr().String())
+	const seeds = 50_001
+	var list []byte
+	for n := range seeds {
+		list = fmt.Appendf(list, "http://a.test/%d\n", n)
+	}
+	request := localtest.Hasty()
+	request.SeedList, request.Limits.MaxPages = must(cluster.Operator.CreateSeedList(t.Context(), list)).ID, api.Nullable[int64]{Sent: true, Value: new(int64(2))}
+	id := cluster.Finished(t, request).ID
+	b := browse(t, cluster.URL)
+	b.signIn(cluster.Token)
+	b.js(`location.hash = "/crawls/%s"`, id)
+	b.press("Crawl again…")
+	b.sees("Its 50,001 seeds")
+	b.press("Start crawl")
+	b.sees("Crawl again…")
+	copied := path.Base(b.js(`location.hash`))
+	if c := must(cluster.Operator.Crawl(t.Context(), copied)); copied == id || c.SeedCount != seeds {
+		t.Errorf("%s, the copy of %s, has %d seeds", copied, id, c.SeedCount)
 	}
 }
 
