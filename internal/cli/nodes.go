@@ -123,6 +123,7 @@ func coordinatorCommand() *cobra.Command {
 	addFixityFlags(flags, &cfg.FixityPeriod, &cfg.ReplicaURL)
 	flags.Var((*byteSize)(&cfg.StoreCapacity), "store-capacity", capacityUsage)
 	flags.IntVar(&cfg.MaxRunning, "max-running", 0, maxRunningUsage)
+	cfg.DivideInto, _ = strconv.Atoi(os.Getenv("FAIRSHARE_TEST_PARTS")) // for the lab, whose crawls are mostly too small to be divided
 	flags.IntVar(&cfg.MaxWidth, "max-width", gate.DefaultMaxWidth, maxWidthUsage)
 	flags.AddFlagSet(upkeepFlags(&cfg.Upkeep))
 	flags.StringVar(&cfg.PublicListen, "public-listen", "", "serve the collections that are not private at this `address`, without a token")

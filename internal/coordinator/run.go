@@ -44,6 +44,7 @@ type Config struct {
 	OperatorToken     string        // for the API; empty: Secret
 	OldSecret         string        // the one before Secret, if something may still be encrypted with it
 	MaxRunning        int           // zero: derived from the live slots
+	DivideInto        int           // as in Parts
 	MaxWidth          int           // zero: gate.DefaultMaxWidth
 	StoreCapacity     int64         // zero: what a folder's disk has room for, or else no bound
 	WarmRate          int64         // zero: leader.DefaultWarmRate
@@ -133,7 +134,7 @@ func Run(ctx context.Context, cfg Config) error {
 		Bootstrapping: func() backup.Bootstrapping { return joined.Load().Bootstrapping() }, LedgerStore: ledgerStore,
 		TriedOpening: func() { joined.Load().TriedOpening() },
 		Fixity:       fixity.Options{Period: cfg.FixityPeriod, Replica: replica},
-		Address:      address, Names: names(cfg), Store: objects, Network: pool, Poller: poller, PDFs: pdfs, MaxRunning: cfg.MaxRunning, MaxWidth: cfg.MaxWidth, WarmRate: cfg.WarmRate,
+		Address:      address, Names: names(cfg), Store: objects, Network: pool, Poller: poller, PDFs: pdfs, MaxRunning: cfg.MaxRunning, DivideInto: cfg.DivideInto, MaxWidth: cfg.MaxWidth, WarmRate: cfg.WarmRate,
 		ForgetRenderers: cfg.ForgetRenderers,
 		StoreCapacity:   cfg.StoreCapacity, Dialer: dialer, Upkeep: cfg.Upkeep, ReplayURL: cfg.ReplayURL, Public: origin, Secret: cfg.Secret, OldSecret: cfg.OldSecret,
 		OperatorToken: cfg.OperatorToken, Identity: func() string { return *identity.Load() }, Log: cfg.Log,
