@@ -80,8 +80,34 @@ func (s *story) hitBy(f record.Fault) (record.Lease, bool) {
 	if n == 0 || !f.Harms() || s.wantedUntil() < f.At {
 		return record.Lease{}, false
 	}
-	h := s.Holders[n-1]
-	return h.Lease, h.Worker != "" && (slices.Contains(f.Nodes, h.Worker) || slices.Contains(f.Nodes, "all"))
+	for i := n - 1; i >= 0 && s.Holders[i].Call == s.Holders[n-1].Call; i-- { // One answer has all partitions.
+		if h := s.Holders[i]; h.Worker != "" && (slices.Contains(f.Nodes, h.Worker) || slices.Contains(f.Nodes, "all")) {
+			return h.Lease, true
+		}
+	}
+	return s.Holders[n-1].Lease, false
+}
+
+// parts counts the partitions that the crawl was seen to have beside its first.
+func (s *story) parts() int {
+	seen := map[string]bool{}
+	for _, h := range s.Holders {
+		seen[h.Partition] = true
+	}
+	return max(len(seen)-1, 0)
+}
+
+// savedBeforeResuming is for a divided crawl, whose other parts go on saving. It counts the pages before the first that shows a partition
+// back at work: one of its own under a later lease, or for a root any that was asked for a second after the fault.
+func (s *story) savedBeforeResuming(lease record.Lease, f record.Fault) int64 {
+	isRoot := lease.Partition == s.Holders[0].Partition
+	for i, page := range s.final.Pages {
+		l := s.final.Leases[page.Lease]
+		if isRoot && s.sentBy(i) > f.At+time.Second || l.Partition == lease.Partition && l.Token > lease.Token {
+			return int64(i)
+		}
+	}
+	return int64(len(s.final.Pages))
 }
 
 // recovery is the time from a fault to the first answer that shows a page committed since.
@@ -93,7 +119,9 @@ func (s *story) recovery(f record.Fault) (wait time.Duration, ok bool) {
 		return 0, false
 	}
 	before := s.knownAt(f.At + time.Second).Saved
-	if s.final != nil && s.savedUnder(lease) < int64(len(s.final.Pages)) {
+	if s.final != nil && s.parts() > 0 {
+		before = s.savedBeforeResuming(lease, f)
+	} else if s.final != nil && s.savedUnder(lease) < int64(len(s.final.Pages)) {
 		before = s.savedUnder(lease)
 		// A holder may outlast the fault, and lose the crawl only much later.
 		askedSince := func(request int32) bool { return request >= 0 && s.requests[request].Start > f.At+time.Second }

@@ -273,6 +273,12 @@ func (a *auditor) applyBars(r *Report) {
 	if bars.Collected && r.Totals.Collected == 0 {
 		a.breach(Durable, "no garbage was seen to be collected after the first fault")
 	}
+	for _, s := range a.stories {
+		r.Totals.Parts += s.parts()
+	}
+	if bars.Divided && r.Totals.Parts == 0 {
+		a.breach(Fencing, "no crawl was seen to be divided")
+	}
 	if bars.Fenced && r.Totals.Fenced == 0 {
 		a.breach(Fencing, "no frozen worker was seen to lose a crawl before it thawed")
 	}

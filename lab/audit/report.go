@@ -80,6 +80,7 @@ type Totals struct {
 	ArchivesChecked int   `json:"archives_checked"`
 	ArchiveBytes    int64 `json:"archive_bytes"`
 	Fenced          int   `json:"fenced"` // crawls taken from a worker while it was frozen
+	Parts           int   `json:"parts"`  // of divided crawls
 	Revisits        int   `json:"revisits"`
 	Retries         int   `json:"retries"`
 	Runs            int   `json:"runs"` // that schedules made
@@ -349,6 +350,9 @@ func (r *Report) printCost(p *printer) {
 func (r *Report) printVerdict(p *printer) {
 	t := r.Totals
 	p.row("evidence", "%s status answers, %d downloads, %d crawls taken from frozen workers", humanize.Comma(int64(t.Answers)), t.Downloads, t.Fenced)
+	if t.Parts > 0 {
+		p.row("", "%d parts of divided crawls", t.Parts)
+	}
 	if t.Revisits+t.Retries+t.Runs+t.Events+t.Outputs > 0 {
 		p.row("", "%d revisits, %d retries, %d runs and %d skipped, %d events, %d other outputs", t.Revisits, t.Retries, t.Runs, t.SkippedRuns, t.Events, t.Outputs)
 	}

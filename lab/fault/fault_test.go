@@ -19,10 +19,10 @@ import (
 
 type observer struct{ epoch time.Time }
 
-func (o observer) Epoch() time.Time                       { return o.epoch }
-func (observer) Leader(context.Context) string            { return "c0" }
-func (observer) Holders(context.Context, string) []string { return []string{"w1"} }
-func (observer) Hurry([]string)                           {}
+func (o observer) Epoch() time.Time                             { return o.epoch }
+func (observer) Leader(context.Context) string                  { return "c0" }
+func (observer) Holders(context.Context, string, bool) []string { return []string{"w1"} }
+func (observer) Hurry([]string)                                 {}
 
 // sleepers starts a cluster of processes that do nothing.
 func sleepers(t *testing.T) *Cluster {

@@ -29,7 +29,8 @@ type Observer interface {
 	Epoch() time.Time
 	Leader(ctx context.Context) string
 	// Holders returns the holder of each running crawl of a group, or of all for "". It is "" if none is shown.
-	Holders(ctx context.Context, group string) []string
+	// A divided crawl has one for its root, and unless onlyRoots is set, one for each part.
+	Holders(ctx context.Context, group string, onlyRoots bool) []string
 	// Hurry is told which nodes have just been hit.
 	Hurry(nodes []string)
 }
@@ -80,7 +81,7 @@ func (c *Cluster) aim(ctx context.Context, f workload.Fault, o Observer, random 
 		return []*Node{{Name: f.Target}}, nil
 	}
 	for {
-		holders, leader := o.Holders(ctx, f.Group), ""
+		holders, leader := o.Holders(ctx, f.Group, f.Target == "root"), ""
 		if f.Target == "leader" {
 			leader = o.Leader(ctx)
 		}
@@ -115,7 +116,7 @@ func (c *Cluster) choose(f workload.Fault, holders []string, leader string, rand
 		nodes = some(healthy(func(n *Node) bool { return n.Role == f.Target }))
 	case "leader":
 		nodes = healthy(func(n *Node) bool { return n.Name == leader })
-	case "holder":
+	case "holder", "root":
 		nodes = some(healthy(holding))
 	case "rack":
 		picked := some(healthy(holding))
@@ -209,7 +210,7 @@ func (c *Cluster) stop(ctx context.Context, f workload.Fault, nodes []*Node, o O
 	if !wait.Sleep(ctx, done.At+f.For-time.Since(o.Epoch())) {
 		return ctx.Err()
 	}
-	for f.Outlast && time.Since(o.Epoch()) < done.At+replacedWithin && !areReplaced(done.Nodes, o.Holders(ctx, f.Group)) && wait.Sleep(ctx, 200*time.Millisecond) {
+	for f.Outlast && time.Since(o.Epoch()) < done.At+replacedWithin && !areReplaced(done.Nodes, o.Holders(ctx, f.Group, false)) && wait.Sleep(ctx, 200*time.Millisecond) {
 	}
 	done.Until = time.Since(o.Epoch())
 	defer c.release(nodes)

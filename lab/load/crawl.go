@@ -387,8 +387,8 @@ func (c *crawl) pollPatiently(ctx context.Context) error {
 	return nil
 }
 
-// pollHolder returns a worker that holds a partition of the crawl, if it learns of one.
-func (c *crawl) pollHolder(ctx context.Context) (worker string) {
+// pollHolder returns the worker that holds each partition of the crawl, or "" where it learns of none. A root comes first.
+func (c *crawl) pollHolder(ctx context.Context) (workers []string) {
 	var view struct {
 		Partitions []struct {
 			ID     partitionID
@@ -406,9 +406,12 @@ func (c *crawl) pollHolder(ctx context.Context) (worker string) {
 	a.Received = c.driver.now()
 	for _, p := range view.Partitions {
 		c.Holders = append(c.Holders, record.Holder{Call: a.Call, Lease: record.Lease{Partition: string(p.ID), Token: p.Token}, Worker: p.Worker})
-		worker = p.Worker
+		workers = append(workers, p.Worker)
 	}
-	return worker
+	if workers == nil {
+		return []string{""}
+	}
+	return workers
 }
 
 // A partitionID may be a string or a number: the contract does not say.

@@ -352,18 +352,21 @@ func (d *Driver) watchArchives(ctx context.Context) {
 }
 
 // Holders asks who holds each running crawl, so that the record shows whom a fault is about
-// to hit. It returns the workers that hold the group's crawls, or anyone's, once for each crawl.
-func (d *Driver) Holders(ctx context.Context, group string) []string {
+// to hit. It returns the workers that hold the group's crawls, or anyone's, once for each partition or root.
+func (d *Driver) Holders(ctx context.Context, group string, onlyRoots bool) []string {
 	var (
 		mu      sync.Mutex
 		workers []string
 	)
 	inParallel(ctx, 64, len(d.crawls), func(ctx context.Context, i int) error {
 		if c := d.crawls[i]; c.last().State == record.Running {
-			if worker := c.pollHolder(ctx); group == "" || c.Plan.Group == group {
+			if holders := c.pollHolder(ctx); group == "" || c.Plan.Group == group {
+				if onlyRoots {
+					holders = holders[:1]
+				}
 				mu.Lock()
 				defer mu.Unlock()
-				workers = append(workers, worker)
+				workers = append(workers, holders...)
 			}
 		}
 		return nil

@@ -269,7 +269,8 @@ type Fault struct {
 	At time.Duration `yaml:"at"`
 	Do string        `yaml:"do"`
 	// Target is a node's name, or one of: worker, coordinator, renderer (Count of them at random), leader,
-	// holder (of a running crawl of Group, or of any), rack (all workers in such a holder's rack), all.
+	// holder (of a running crawl of Group, or of any), root (the holder of a divided crawl's root),
+	// rack (all workers in such a holder's rack), all.
 	// Cut and Drop take workers, which then reach no site, or else TheStore or TheResolver.
 	Target string        `yaml:"target"`
 	Count  int           `yaml:"count"`
@@ -340,6 +341,7 @@ type Judge struct {
 	NoRefetch      bool    `yaml:"no_refetch"`       // no page is served twice to a crawl
 	Frontier       bool    `yaml:"frontier"`         // even unfinished crawls have discovered all that their pages imply
 	Fenced         bool    `yaml:"fenced"`           // a frozen worker was in fact replaced, so that fencing was put to the test
+	Divided        bool    `yaml:"divided"`          // some crawl was in fact divided into parts
 	Collected      bool    `yaml:"collected"`        // garbage was in fact deleted from the store after the first fault
 
 	// AllStart is the time from its submission within which every crawl of the warm-up must have made a request, also those in the background.
