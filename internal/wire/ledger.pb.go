@@ -1027,6 +1027,7 @@ type Assignment struct {
 	// In a divided crawl:
 	Parts         []*PartRange `protobuf:"bytes,270,rep,name=parts,proto3" json:"parts,omitempty"`                                    // all of them, in the order of their numbers
 	LimitVersion  int64        `protobuf:"varint,271,opt,name=limit_version,json=limitVersion,proto3" json:"limit_version,omitempty"` // as in CrawlRecord
+	MaySplit      bool         `protobuf:"varint,272,opt,name=may_split,json=maySplit,proto3" json:"may_split,omitempty"`             // the ledger would not decline to split it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1164,6 +1165,13 @@ func (x *Assignment) GetLimitVersion() int64 {
 		return x.LimitVersion
 	}
 	return 0
+}
+
+func (x *Assignment) GetMaySplit() bool {
+	if x != nil {
+		return x.MaySplit
+	}
+	return false
 }
 
 // PartRange says which buckets a part owns.
@@ -1938,7 +1946,7 @@ const file_ledger_proto_rawDesc = "" +
 	"WatchReply\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12/\n" +
 	"\achanged\x18\x02 \x03(\v2\x15.fairshare.AssignmentR\achanged\x12\x18\n" +
-	"\aremoved\x18\x03 \x03(\tR\aremoved\"\xea\x03\n" +
+	"\aremoved\x18\x03 \x03(\tR\aremoved\"\x88\x04\n" +
 	"\n" +
 	"Assignment\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x18\n" +
@@ -1955,7 +1963,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0fstandby_address\x18< \x01(\tR\x0estandbyAddress\x12\x1b\n" +
 	"\tbacked_up\x18F \x01(\bR\bbackedUp\x12+\n" +
 	"\x05parts\x18\x8e\x02 \x03(\v2\x14.fairshare.PartRangeR\x05parts\x12$\n" +
-	"\rlimit_version\x18\x8f\x02 \x01(\x03R\flimitVersion\"W\n" +
+	"\rlimit_version\x18\x8f\x02 \x01(\x03R\flimitVersion\x12\x1c\n" +
+	"\tmay_split\x18\x90\x02 \x01(\bR\bmaySplit\"W\n" +
 	"\tPartRange\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12,\n" +
 	"\abuckets\x18\x02 \x01(\v2\x12.fairshare.BucketsR\abuckets\"-\n" +

@@ -28,7 +28,7 @@ func (s *Workers) Commit(t *Tx, leaseID string, commits []*wire.Commit, results 
 		return
 	}
 	t.depend(keyGenerations)
-	for i := 0; i < len(commits) && !t.Full() && !changesRecordOf(t, commits[i]); i++ {
+	for i := 0; i < len(commits) && !t.Full() && !mustWait(t, commits[i]); i++ {
 		results[i] = s.commit(t, lease, commits[i])
 		results[i].BackedUp = s.backup.hasCrawl(wire.PartitionID(commits[i].Crawl).Crawl())
 	}
@@ -37,11 +37,11 @@ func (s *Workers) Commit(t *Tx, leaseID string, commits []*wire.Commit, results 
 	}
 }
 
-// changesRecordOf reports whether a commit must wait for the next decision. A part that pauses its crawl writes the record and
-// the root's head, and no transaction may write a key twice.
-func changesRecordOf(t *Tx, commit *wire.Commit) bool {
+// mustWait reports whether a commit must wait for the next decision. A part that pauses its crawl, or splits,
+// writes the root's head, and no transaction may write a key twice.
+func mustWait(t *Tx, commit *wire.Commit) bool {
 	id := wire.PartitionID(commit.Crawl)
-	return (!id.IsPart() || commit.Ending == wire.Ending_PAUSE) && t.writes(keyHead+id.Crawl())
+	return (!id.IsPart() || commit.Ending == wire.Ending_PAUSE || commit.Split) && t.writes(keyHead+id.Crawl())
 }
 
 func rejection(why string) *wire.CommitResult { return &wire.CommitResult{Rejected: true, Why: why} }
@@ -108,7 +108,7 @@ func (s *Workers) whyRejected(t *Tx, c *crawlState, commit *wire.Commit) string 
 	case commit.Generation < s.storage.generations.GetFloor() && !failpoint.On("no-floor"):
 		return fmt.Sprintf("generation %d lies below the floor, %d", commit.Generation, s.storage.generations.Floor)
 	case to.Saved < from.GetSaved(), to.Failed < from.GetFailed(),
-		to.Discovered < from.GetDiscovered(), to.ArchiveBytes < from.GetArchiveBytes():
+		to.Discovered < from.GetDiscovered() && !c.isPart(), to.ArchiveBytes < from.GetArchiveBytes(): // A split takes pending URLs from a part.
 		return "a count would fall"
 	case c.state() == crawl.Cancelled && !onlyCounts(from, to):
 		return "the crawl is cancelled"
@@ -136,6 +136,8 @@ func (s *Workers) endHolding(t *Tx, c *crawlState, head *wire.Head, holder *leas
 	case c.state() != crawl.Running:
 		head.Standby, head.Copies = "", nil
 		t.put(keyHead+c.id, head)
+	case commit.Ending == wire.Ending_RELEASE && commit.Split && c.maySplit() && len(head.Position.GetLog()) > 0 && holder.cell() == nil:
+		s.split(t, c, head, s.successor(t, head, holder, commit.Successor))
 	case commit.Ending == wire.Ending_RELEASE || commit.Version != s.version(c) || c.isPart() && commit.Ending == wire.Ending_FINISH:
 		s.handOver(t, head, s.successor(t, head, holder, commit.Successor))
 		t.put(keyHead+c.id, head)

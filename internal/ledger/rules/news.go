@@ -43,7 +43,7 @@ func (s *Crawls) noteHead(now time.Time, c *crawlState, head *wire.Head) {
 	}
 	n, from, to := &s.news, c.head.Position, head.Position
 	saved, failed, bytes := to.GetSaved()-from.GetSaved(), to.GetFailed()-from.GetFailed(), to.GetArchiveBytes()-from.GetArchiveBytes()
-	if min(saved, failed, bytes, to.GetDiscovered()-from.GetDiscovered(), head.Token-c.head.Token) < 0 {
+	if min(saved, failed, bytes, head.Token-c.head.Token) < 0 || to.GetDiscovered() < from.GetDiscovered() && !c.isPart() {
 		n.Regressions++
 		return
 	}

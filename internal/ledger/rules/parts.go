@@ -7,9 +7,8 @@ package rules
 // Users, the catalog and sealing see only the root's head, which has the sums of what the root has adopted.
 
 import (
-	"encoding/binary"
-
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -46,7 +45,7 @@ func (a *Admission) enterInParts(s Submission, record *wire.CrawlRecord, root *w
 
 // partsFor returns the number of parts with which a crawl begins, or zero.
 func (a *Admission) partsFor(s Submission) int {
-	if !mayBeDivided(&s.Spec) {
+	if slots := s.Spec.Limits.MaxSlots; !mayBeDivided(&s.Spec) || slots != nil && *slots == 1 {
 		return 0
 	}
 	return min(a.config.Parts, MaxParts, *cmp.Or(s.Spec.Limits.MaxSlots, new(MaxParts)))
@@ -211,20 +210,19 @@ func (s *Crawls) Holdings(id string) (holdings []Holding) {
 }
 
 // ShownParts returns the holders of a crawl's parts as users are shown them: see Crawl.Token.
-func (s *Crawls) ShownParts(c Crawl) (holdings []Holding, _ error) {
+// A part that a split has made is shown once the store has it.
+func (s *Crawls) ShownParts(c Crawl) (holdings []Holding) {
 	tokens := c.Head.GetPartTokens()
 	if latest := s.byID[c.ID]; latest != nil {
 		tokens = latest.head.PartTokens
 		for _, part := range latest.parts {
-			backedUp := s.backedUpHead(part)
-			if backedUp == nil {
-				return nil, errNotBackedUp
+			if backedUp := s.backedUpHead(part); backedUp != nil {
+				holdings = append(holdings, s.holdingOf(backedUp.last))
 			}
-			holdings = append(holdings, s.holdingOf(backedUp.last))
 		}
 	}
 	for i, token := range tokens {
 		holdings = append(holdings, Holding{Partition: wire.PartID(c.ID, i+1), Token: token})
 	}
-	return holdings, nil
+	return holdings
 }

@@ -53,7 +53,7 @@ func (b dividedBook) assignment(n int) (*wire.Assignment, crawl.Spec) {
 func (b dividedBook) next(n int, pages int64, ending wire.Ending) *wire.Commit {
 	a, _ := b.assignment(n)
 	saved := a.Head.Position.Saved + pages
-	to := &wire.Position{Sequence: a.Head.Position.Sequence + 1, Saved: saved, Discovered: saved, ArchiveBytes: 100 * saved, FrontierBytes: int64(min(n, 1)), Log: []*wire.Ref{{Object: "packs/log"}}}
+	to := &wire.Position{Sequence: a.Head.Position.Sequence + 1, Saved: saved, Discovered: saved, ArchiveBytes: a.Head.Position.ArchiveBytes + 100*pages, FrontierBytes: int64(min(n, 1)), Log: []*wire.Ref{{Object: "packs/log"}}}
 	return &wire.Commit{Crawl: a.Crawl, Token: a.Head.Token, Version: a.Version, LimitVersion: a.LimitVersion, Generation: 1, Position: to, Ending: ending}
 }
 
@@ -223,9 +223,9 @@ func TestAPartsLogIsHeldUntilTheRootsIsDropped(t *testing.T) {
 	}
 	b.do(func(s *rules.State, t *rules.Tx) { s.Storage.DropLog(t, b.id) })
 	trail := b.Storage.TakeTrail(t)
-	parts, err := b.Crawls.ShownParts(b.crawl(b.id))
-	if trail.Crawls[b.partition(2)] == nil || len(trail.Heads) > 0 || err != nil || len(parts) != 3 || parts[1].Token != 1 || b.Storage.SealedBytes() != 0 {
-		t.Errorf("the trail is %v, and the parts are shown as %v: %v", trail, parts, err)
+	parts := b.Crawls.ShownParts(b.crawl(b.id))
+	if trail.Crawls[b.partition(2)] == nil || len(trail.Heads) > 0 || len(parts) != 3 || parts[1].Token != 1 || b.Storage.SealedBytes() != 0 {
+		t.Errorf("the trail is %v, and the parts are shown as %v", trail, parts)
 	}
 	if due := b.Catalog.Retirable(b.env.Now, rules.Retention{}, 10); len(due) != 1 || len(b.Workers.Orphans()) > 0 {
 		t.Errorf("%d crawls may retire", len(due))

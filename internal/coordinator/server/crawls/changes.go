@@ -196,7 +196,7 @@ func (s *Service) outwaitHolder(ctx context.Context, written time.Time) error {
 func (s *Service) holdersConfirm(ctx context.Context, holdings []rules.Holding, c ledger.Crawl) bool {
 	var calls errgroup.Group
 	for _, h := range holdings {
-		if h.Address != "" && h.Partition.IsPart() == c.Head.Divided {
+		if h.Address != "" && (h.Partition.IsPart() || len(holdings) == 1) {
 			calls.Go(func() error {
 				request := &rpc.AwaitOrdersRequest{Crawl: string(h.Partition), Version: c.Version}
 				_, err := rpc.NewLenderClient(s.cfg.Network.Conn(h.Address)).AwaitOrders(ctx, request)

@@ -205,9 +205,8 @@ func (s *Service) Partitions(ctx context.Context, caller httpapi.Caller, id stri
 		return partitions, nil
 	}
 	s.cfg.Ledger.AllowBackup(ctx)
-	parts, err := ledger.Ask2(s.cfg.Ledger, (*rules.Crawls).ShownParts, c)
-	for _, part := range parts {
+	for _, part := range ledger.Ask(s.cfg.Ledger, (*rules.Crawls).ShownParts, c) {
 		partitions = append(partitions, api.Partition{ID: string(part.Partition), Worker: httpapi.Optional(part.Worker), Token: part.Token})
 	}
-	return partitions, err
+	return partitions, nil
 }
