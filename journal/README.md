@@ -249,6 +249,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 251 | [Provisional grants and lanes, checked from outside](251-politeness-from-outside.md) |
 | 250 | [Format 13, timed](250-format-13-timed.md) |
 | 275 | [A backlog keeps claims](275-a-backlog-keeps-claims.md) |
+| 281 | [Changes are worked out when they are asked for](281-changes-are-never-stored.md) |
 
 ## Bugs
 Each bug that was known at format 8 or found since has a file in [bugs](bugs). An earlier one stands at the end of the decision that it changed. "Open" there means open at the time; the [known issues](../docs/known-issues.md) are those of today.

@@ -151,6 +151,9 @@ func TestOfTwoHundredNoisyPagesJustTheFourRealChangesAreListed(t *testing.T) {
 		n.wantChanges("site="+agencies[1].host, real[1])
 		n.watchNews(`{"within": "p"}`)
 		n.wantChanges("since=1h", real...)
+		if n.watchNews(`{}`); len(n.changes("")) != 53 {
+			t.Error("what was ignored does not count again")
+		}
 		time.Sleep(time.Hour)
 		n.wantChanges("since=1h")
 	})
@@ -284,6 +287,17 @@ func TestArchivedTextStaysTextInAFeedAndASpreadsheet(t *testing.T) {
 		rows := must(csv.NewReader(n.ask(&n.api, "GET "+changesOfNews+"format=csv", "").Body).ReadAll())
 		if len(rows) != 1+api.DefaultChanges+5 || rows[1][0] != changes[0].URL || rows[1][6] != "'"+title {
 			t.Errorf("%d rows, such as %q", len(rows), rows[1])
+		}
+
+		n.call("PATCH /v1/collections/news", `{"access": "private"}`, nil)
+		for _, format := range []string{"json", "csv", "atom"} {
+			if answer := n.ask(&n.public, "GET /library/news/changes?format="+format, ""); answer.Code != http.StatusNotFound {
+				t.Errorf("the public gets %d for %s of a private collection", answer.Code, format)
+			}
+		}
+		n.call("PATCH /v1/collections/news", `{"access": "unlisted"}`, nil)
+		if feed := n.ask(&n.public, "GET /library/news/changes?format=atom&limit=3", "").Body.String(); strings.Count(feed, "<entry>") != 3 {
+			t.Errorf("the public's feed is %s", feed)
 		}
 
 		ids := map[string]bool{}

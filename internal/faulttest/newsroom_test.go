@@ -169,8 +169,9 @@ type newsroom struct {
 	policy      upkeep.Policy
 	fixity      fixity.Options
 	started     int
-	capacity    int64 // of the store, for the coordinators that start from now on
-	slots       int   // of the workers that start from now on, if not the usual
+	capacity    int64         // of the store, for the coordinators that start from now on
+	slots       int           // of the workers that start from now on, if not the usual
+	dialer      *fetch.Dialer // to webhooks, likewise of coordinators
 	kills       map[string]func()
 	dead        sync.Map               // processes
 	full        atomic.Bool            // the store has room only for the ledger
@@ -254,7 +255,7 @@ func (n *newsroom) restart(node string) {
 	n.kills[node] = func() { n.dead.Store(id, true); cancel(); server.Stop() }
 	switch node[0] {
 	case 'c':
-		c := coordinator.New(coordinator.Parts{Address: address, Store: objects, Network: network, StoreCapacity: n.capacity, Upkeep: n.policy, Fixity: n.fixity, OperatorToken: "operator", Log: log})
+		c := coordinator.New(coordinator.Parts{Address: address, Store: objects, Network: network, Dialer: n.dialer, StoreCapacity: n.capacity, Upkeep: n.policy, Fixity: n.fixity, OperatorToken: "operator", Log: log})
 		c.Register(server)
 		n.api, n.public = c.Server().Handler(prometheus.NewRegistry()), c.NewPublic()
 		kv := n.kv.Client(uint64(n.started))

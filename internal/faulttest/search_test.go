@@ -13,6 +13,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/indexing"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
+	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
 )
 
 // write gives some of an outlet's pages a text each, by path, and returns their URLs.
@@ -150,22 +151,25 @@ func TestSearchesShowNoHiddenWordAndMissNoVisibleOneAmongFaults(t *testing.T) {
 			t.Parallel()
 			policy := upkeep.DefaultPolicy()
 			policy.KeepEnded = 20 * second
-			inNewsroom(t, policy, func(n *newsroom) { n.searchAmongFaults(newDice(seed), 70) })
+			inNewsroom(t, policy, func(n *newsroom) { n.hideAmongFaults(newDice(seed), 70, n.judgeSearches) })
 		})
 	}
 }
 
-func (n *newsroom) searchAmongFaults(d *dice, steps int) {
+func (n *newsroom) judgeSearches(m searchModel) bool {
+	complete := n.wantFound("/library/news/search?q=notice&limit=7", m.versions("news", true), 0)
+	complete = n.wantFound("/v1/collections/news/search?q=notice&sort=oldest&limit=9", m.versions("news", false), 0) && complete
+	strays := slices.DeleteFunc(slices.Collect(maps.Values(m.crawls)), func(c *savedCrawl) bool { return c.collection != "" })
+	return n.wantFound("/v1/search?q=notice&sort=newest", m.versions("", false), len(strays)) && complete
+}
+
+// hideAmongFaults crawls, blocks, moves and deletes at random. Its judge reports whether the answers were complete.
+func (n *newsroom) hideAmongFaults(d *dice, steps int, isRight func(searchModel) bool) {
 	n.call("POST /v1/collections", `{"name": "votes"}`, nil)
 	n.restart("w1")
 	m, oldDisk := searchModel{map[string]*savedCrawl{}, map[string]savedPage{}}, n.kv.Disk()
 	outlets, words := []*outlet{n.open(outlet{}), n.open(outlet{})}, map[string]string{}
-	judge := func() bool {
-		complete := n.wantFound("/library/news/search?q=notice&limit=7", m.versions("news", true), 0)
-		complete = n.wantFound("/v1/collections/news/search?q=notice&sort=oldest&limit=9", m.versions("news", false), 0) && complete
-		strays := slices.DeleteFunc(slices.Collect(maps.Values(m.crawls)), func(c *savedCrawl) bool { return c.collection != "" })
-		return n.wantFound("/v1/search?q=notice&sort=newest", m.versions("", false), len(strays)) && complete
-	}
+	judge := func() bool { return isRight(m) }
 	for step := range steps {
 		ids, o := slices.Sorted(maps.Keys(m.crawls)), pick(d, outlets...)
 		switch choice := d.below(12); {
@@ -221,21 +225,8 @@ func (n *newsroom) searchAmongFaults(d *dice, steps int) {
 			delete(m.blocks, id)
 		}
 		judge()
-		n.slow.Store(d.chance(0.3)) // So some faults meet a job.
-		time.Sleep(d.between(0, pick(d, second, 3*second)))
-		switch d.below(12) {
-		case 0, 1, 2:
-			n.restart(pick(d, "c0", "w0", "w1"))
-		case 3:
-			oldDisk = n.kv.Disk()
-		case 4:
-			n.kills["c0"]()
-			n.kv.Bootstrap(pick(d, emptyDisk(), oldDisk))
-			n.restart("c0")
-		case 5:
-			n.deleteAll(pick(d, indexing.Prefix, "collections/"))
-		}
-		if n.slow.Store(false); !judge() && step%3 == 0 {
+		n.disturbIndexing(d, &oldDisk)
+		if !judge() && step%3 == 0 {
 			n.await("the index is whole again", judge)
 		}
 	}
@@ -248,4 +239,23 @@ func (n *newsroom) searchAmongFaults(d *dice, steps int) {
 		n.call("DELETE /v1/crawls/"+id, "", nil)
 	}
 	n.await("all texts are erased", func() bool { return n.storedBytes(indexing.Prefix) == 0 })
+}
+
+// disturbIndexing may cause one fault.
+func (n *newsroom) disturbIndexing(d *dice, oldDisk *ledgertest.Disk) {
+	n.slow.Store(d.chance(0.3)) // So some faults meet a job.
+	time.Sleep(d.between(0, pick(d, second, 3*second)))
+	switch d.below(12) {
+	case 0, 1, 2:
+		n.restart(pick(d, "c0", "w0", "w1"))
+	case 3:
+		*oldDisk = n.kv.Disk()
+	case 4:
+		n.kills["c0"]()
+		n.kv.Bootstrap(pick(d, emptyDisk(), *oldDisk))
+		n.restart("c0")
+	case 5:
+		n.deleteAll(pick(d, indexing.Prefix, "collections/"))
+	}
+	n.slow.Store(false)
 }

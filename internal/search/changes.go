@@ -23,7 +23,7 @@ import (
 
 const (
 	// A call reads so many captures that may be changes, or its limit if that is more. It reads some at once.
-	mostSuspected, suspectedAtOnce = 20_000, 64
+	mostSuspected, suspectedAtOnce = 20_000, 256
 	// usualPatience is how long it goes on reading them.
 	usualPatience = 2 * time.Second
 )
@@ -126,7 +126,7 @@ func (e Engine) Changes(ctx context.Context, in Collection, r ChangeRequest, pay
 		patient, cancel := context.WithTimeout(ctx, r.Patience)
 		defer cancel()
 		for read < len(suspects) && len(list.Changes) < r.limit && (read == 0 || patient.Err() == nil) {
-			some, err := c.changesAt(patient, r, suspects[read:min(len(suspects), read+suspectedAtOnce)])
+			some, err := c.changesAt(patient, r, suspects[read:min(len(suspects), read+min(max(r.limit, read), suspectedAtOnce))])
 			if read == 0 && len(some) == 0 && err == nil { // Each call gets further than the last.
 				some, err = c.changesAt(ctx, r, suspects[:1])
 			}
@@ -147,42 +147,11 @@ func (e Engine) Changes(ctx context.Context, in Collection, r ChangeRequest, pay
 	})
 }
 
-// suspects returns the first captures after the cursor that the cards do not clear, and whether those are all.
-func (c *comparer) suspects(ctx context.Context, r ChangeRequest) (found []place, isAll bool, err error) {
-	most, last := max(mostSuspected, r.limit), place{millis: math.MinInt64}
-	cut := func() {
-		if slices.SortFunc(found, place.compare); len(found) > most {
-			found, last = found[:most], found[most]
-		}
-	}
-	wantsAdded := slices.Contains(r.kinds, added)
-	err = c.each(ctx, func(page uint64, history []sighting) {
-		var strangers, members uint64 // the last versions that crawls have seen which were not signed in, and which were
-		for i, s := range history {
-			seen := &strangers
-			if s.isSignedIn() {
-				seen = &members
-			}
-			at, isSame := place{s.millis, page, s.id()}, *seen == s.id()
-			if *seen = s.id(); isSame || i == 0 && (!wantsAdded || s.isGone() || !s.findsNewPages()) {
-				continue
-			}
-			if s.millis >= r.since && s.isOf(r.crawl) && r.after.compare(at) < 0 && at.compare(last) < 0 {
-				if found = append(found, at); len(found) == 2*most {
-					cut()
-				}
-			}
-		}
-	})
-	cut()
-	return found, last.millis == math.MinInt64, err
-}
-
 // changesAt returns a Change for each of some places, or for the first few if ctx ends. Its Kind is empty unless the request wants it.
-func (c *comparer) changesAt(ctx context.Context, r ChangeRequest, places []place) ([]Change, error) {
+func (c *comparer) changesAt(ctx context.Context, r ChangeRequest, places []suspect) ([]Change, error) {
 	changes, isDone, histories := make([]Change, len(places)), make([]bool, len(places)+1), map[uint64][]sighting{}
 	reads, reading := errgroup.WithContext(ctx)
-	reads.SetLimit(parallelReads)
+	reads.SetLimit(2 * parallelReads)
 	for i, at := range places {
 		var cost time.Duration
 		if histories[at.page] == nil {
@@ -193,7 +162,7 @@ func (c *comparer) changesAt(ctx context.Context, r ChangeRequest, places []plac
 		end := sort.Search(len(history), func(i int) bool { return at.compare(place{history[i].millis, at.page, history[i].id()}) > 0 })
 		reads.Go(func() (err error) {
 			if err = c.pay(reading, cost); err == nil {
-				changes[i], err = c.wanted(reading, r, history[:end])
+				changes[i], err = c.wanted(reading, r, history[:end], at.trail)
 			}
 			isDone[i] = err == nil
 			return err
@@ -206,8 +175,11 @@ func (c *comparer) changesAt(ctx context.Context, r ChangeRequest, places []plac
 }
 
 // wanted is changeAt for a request.
-func (c *comparer) wanted(ctx context.Context, r ChangeRequest, history []sighting) (Change, error) {
+func (c *comparer) wanted(ctx context.Context, r ChangeRequest, history []sighting, t trail) (Change, error) {
 	change, err := c.changeAt(ctx, history)
+	if err == nil && change.Kind == "" {
+		c.cleared.Put(t, true, trailBytes)
+	}
 	if err != nil || !slices.Contains(r.kinds, change.Kind) {
 		return Change{}, err
 	} else if r.WithoutWords {

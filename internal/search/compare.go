@@ -5,14 +5,17 @@ package search
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
+	"hash/maphash"
 	"io"
 	"slices"
 	"strings"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/harborlight/fairshare/internal/archive/built"
 	"github.com/harborlight/fairshare/internal/archive/collection"
+	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/search/segment"
 	"github.com/harborlight/fairshare/internal/search/worddiff"
 	"github.com/harborlight/fairshare/internal/search/words"
@@ -34,6 +37,7 @@ const (
 const (
 	// mostLookedBack is how many earlier captures of a page are read to find one that is like a later.
 	mostLookedBack = 64
+	bytesInHand    = 8 << 20
 	// What it costs to read a capture's rows, its text, and its record.
 	rowsCost, textCost, recordCost = 20 * time.Microsecond, 50 * time.Microsecond, 200 * time.Microsecond
 )
@@ -58,10 +62,12 @@ type Change struct {
 // A comparer serves one call. It is safe for concurrent use, but computes on one core.
 type comparer struct {
 	*histories
-	watch  *watch
-	bodies segment.Bodies
-	cache  *lru.Cache
-	core   chan struct{}
+	watch   *watch
+	bodies  segment.Bodies
+	cleared *lru.Cache
+	seed    maphash.Seed
+	core    chan struct{}
+	inHand  *semaphore.Weighted // bytes of records
 }
 
 func (e Engine) comparerOf(ctx context.Context, c Collection, site []string, pay words.Payer, damaged string) (*comparer, error) {
@@ -70,7 +76,7 @@ func (e Engine) comparerOf(ctx context.Context, c Collection, site []string, pay
 		return nil, err
 	}
 	h, err := e.historiesOf(ctx, c, site, pay, damaged)
-	return &comparer{h, w, segment.Bodies{Records: c.Captures.Records(ctx), Originals: c.Captures.Originals(nil)}, e.cache, make(chan struct{}, 1)}, err
+	return &comparer{h, w, segment.Bodies{Records: c.Captures.Records(ctx), Originals: c.Captures.Originals(nil)}, e.cleared, e.seed, make(chan struct{}, 1), semaphore.NewWeighted(bytesInHand)}, err
 }
 
 // compute runs some work in its turn, and pays for it.
@@ -98,6 +104,7 @@ func (c *comparer) read(ctx context.Context, s sighting) (_ *Side, err error) {
 	} else if side.Crawl != s.member().Crawl || side.Time.UnixMilli() != s.millis {
 		return nil, ErrChanged
 	}
+	side.Entry = index.Decode(string(side.Append(nil))) // A long list must not hold on to a block of the index for each change.
 	return side, c.pay(ctx, rowsCost)
 }
 
@@ -125,7 +132,7 @@ func (c *comparer) changeAt(ctx context.Context, history []sighting) (_ Change, 
 	}
 	isLike := func(s sighting) bool { return s.isSignedIn() == after.isSignedIn() }
 	if !slices.ContainsFunc(earlier, isLike) {
-		isLike = func(sighting) bool { return true }
+		isLike = anySighting
 	}
 	before, err := c.last(ctx, earlier, after, isLike)
 	switch {
@@ -145,7 +152,7 @@ func (c *comparer) changeAt(ctx context.Context, history []sighting) (_ Change, 
 		return Change{Kind: back, Before: before, After: after}, nil
 	default:
 		if before, err = c.differing(ctx, earlier, isLike, before, after); before != nil {
-			return Change{Kind: changed, Before: before, After: after}, nil
+			return Change{Kind: changed, Before: before, After: after}, err
 		}
 	}
 	return Change{}, err
@@ -158,27 +165,31 @@ func (c *comparer) differing(ctx context.Context, earlier []sighting, isLike fun
 	if string(before.stored.TextHash) == string(after.stored.TextHash) {
 		return nil, nil
 	}
-	now, err := c.digestOf(ctx, after)
+	now, err := c.textOf(ctx, after)
 	if err != nil {
 		return nil, err
 	}
-	then, err := c.digestOf(ctx, before)
+	then, err := c.textOf(ctx, before)
 	if err != nil {
 		return nil, err
-	} else if then.source != now.source && (before.Digest != after.Digest || after.Digest == "") { // A PDF's text may have been cut for its cost.
-		return before, nil
+	} else if before.Digest != after.Digest || after.Digest == "" { // The text of the same PDF may have been cut for its cost.
+		if same, err := c.haveSameWords(ctx, then.source, now.source); !same {
+			return before, err
+		}
 	}
 	unbuilt := map[uint64]bool{}
 	for now.hasBuilt && !then.hasBuilt {
 		unbuilt[before.id()] = true
 		if before, err = c.last(ctx, earlier, after, func(s sighting) bool { return isLike(s) && !s.isGone() && !unbuilt[s.id()] }); before == nil || len(unbuilt) == mostLookedBack {
 			return nil, err
-		} else if then, err = c.digestOf(ctx, before); err != nil {
+		} else if then, err = c.textOf(ctx, before); err != nil {
 			return nil, err
 		}
 	}
-	if now.hasBuilt && then.built != now.built {
-		return before, nil
+	if !now.hasBuilt {
+		return nil, nil
+	} else if same, err := c.haveSameWords(ctx, then.built, now.built); !same {
+		return before, err
 	}
 	return nil, nil
 }
@@ -187,7 +198,6 @@ func (c *comparer) differing(ctx context.Context, earlier []sighting, isLike fun
 type text struct {
 	source, built string
 	hasBuilt      bool // also if all of that is ignored
-	isMakeshift   bool // its record could not be read, so the source is the index's whole text
 }
 
 func (c *comparer) textOf(ctx context.Context, s *Side) (t text, err error) {
@@ -204,13 +214,17 @@ func (c *comparer) textOf(ctx context.Context, s *Side) (t text, err error) {
 	var body segment.Body
 	var hasBody bool
 	if segment.Kind(s.stored.Kind) == segment.HTML && (r.within != nil || s.stored.BuiltBytes == nil) {
+		size := min(max(s.Length, s.Payload("").Length), segment.RecordLimit(segment.HTML))
+		if err := c.inHand.Acquire(ctx, size); err != nil {
+			return t, err
+		}
+		defer c.inHand.Release(size)
 		body, hasBody, err = c.bodies.Of(ctx, &s.Capture)
 		if cost += recordCost; pack.IsDamage(err) || store.ColdObject(err) != "" {
-			hasBody = false
+			hasBody = false // The index's whole text must do.
 		} else if err != nil {
 			return t, err
 		}
-		t.isMakeshift = !hasBody
 	}
 	if stop := c.compute(ctx, func() {
 		if hasBody && s.stored.BuiltBytes == nil {
@@ -231,42 +245,16 @@ func (c *comparer) textOf(ctx context.Context, s *Side) (t text, err error) {
 	return t, c.pay(ctx, cost)
 }
 
-// A digest stands for a text. It is the same for the same words, however they are spread over lines.
-type digest struct {
-	source, built [sha256.Size]byte
-	hasBuilt      bool
-}
-
-type digestKey struct {
-	watch   watchKey
-	crawl   string
-	offset  int64
-	version uint64
-}
-
-func (c *comparer) digestOf(ctx context.Context, s *Side) (digest, error) {
-	const digestBytes = 300
-	key := digestKey{c.watch.id, s.Crawl, s.Offset, s.id()}
-	d, known := c.cache.Get(key).(digest)
-	if known {
-		return d, nil
+// haveSameWords is true however the words are spread over lines.
+func (c *comparer) haveSameWords(ctx context.Context, a, b string) (same bool, _ error) {
+	words := func(text string) (all []string) {
+		for _, word := range worddiff.Words(text) {
+			all = append(all, word)
+		}
+		return all
 	}
-	t, err := c.textOf(ctx, s)
-	if err == nil {
-		err = c.compute(ctx, func() { d = digest{hashWords(t.source), hashWords(t.built), t.hasBuilt} })
-	}
-	if err == nil && !t.isMakeshift {
-		c.cache.Put(key, d, digestBytes)
-	}
-	return d, err
-}
-
-func hashWords(text string) [sha256.Size]byte {
-	all := make([]byte, 0, len(text)+1)
-	for _, word := range worddiff.Words(text) {
-		all = append(append(all, word...), ' ')
-	}
-	return sha256.Sum256(all)
+	err := c.compute(ctx, func() { same = a == b || slices.Equal(words(a), words(b)) })
+	return same, err
 }
 
 // texts returns what counts of two captures. What scripts have built is left out if only one of two pages has any.

@@ -90,7 +90,9 @@ func (e Engine) Diff(ctx context.Context, in Collection, p DiffParams, pay words
 		if p.From == "" {
 			d.Before, d.After, err = c.lastChange(ctx, history)
 		} else if d.After, err = c.read(ctx, history[len(history)-1]); err == nil {
-			d.Before, err = c.read(ctx, history[max(len(from.cut(history))-1, 0)])
+			if d.Before, err = c.last(ctx, from.cut(history), d.After, anySighting); d.Before == nil && err == nil {
+				d.Before, err = c.read(ctx, history[0])
+			}
 		}
 		if err != nil {
 			return d, err
@@ -107,18 +109,20 @@ func (e Engine) Diff(ctx context.Context, in Collection, p DiffParams, pay words
 	})
 }
 
-// lastChange returns the captures around the last change of a history. If it finds none in time, it returns the first that it has looked at and the last.
+// lastChange returns the captures around the last change of a history. If it finds none in time, it returns the last two.
 func (c *comparer) lastChange(ctx context.Context, history []sighting) (before, after *Side, err error) {
-	i := len(history) - 1
-	for began := time.Now(); i > 0 && time.Since(began) < usualPatience; i-- {
+	last := len(history) - 1
+	for i, began := last, time.Now(); i > 0 && time.Since(began) < usualPatience; i-- {
 		if history[i].id() == history[i-1].id() {
 			continue
 		} else if change, err := c.changeAt(ctx, history[:i+1]); err != nil || change.Kind != "" {
 			return change.Before, change.After, err
 		}
 	}
-	if after, err = c.read(ctx, history[len(history)-1]); err == nil && len(history) > 1 {
-		before, err = c.read(ctx, history[i])
+	if after, err = c.read(ctx, history[last]); err == nil {
+		before, err = c.last(ctx, history[:last], after, anySighting)
 	}
 	return before, after, err
 }
+
+func anySighting(sighting) bool { return true }

@@ -18,8 +18,8 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// historyCost is for each capture of a collection whose histories are all put together.
-const historyCost = 50 * time.Nanosecond
+// historyCost is for each capture that is put into a history.
+const historyCost = 500 * time.Nanosecond
 
 // A sighting is a capture that is shown, as the cards know it.
 type sighting struct {
@@ -33,7 +33,6 @@ func (s sighting) isGone() bool         { return s.in.cards.Kinds[s.version] == 
 func (s sighting) member() *wire.Member { return s.in.members[s.portion] }
 func (s sighting) findsNewPages() bool  { return s.in.findsNew[s.portion] }
 func (s sighting) isSignedIn() bool     { return s.member().Secret }
-func (s sighting) isOf(id string) bool  { return id == "" || s.member().Crawl == id }
 func (s sighting) compare(o sighting) int {
 	return cmp.Or(cmp.Compare(s.millis, o.millis), cmp.Compare(s.id(), o.id()))
 }
@@ -60,6 +59,9 @@ type crawlTime struct {
 type histories struct {
 	*source
 	parts []*shownPart
+	// startingPoint is when the collection's first crawl ended, or else the first after those that keep_days has thinned.
+	// The index does not know what the collection lacked before then.
+	startingPoint int64
 }
 
 func (e Engine) historiesOf(ctx context.Context, c Collection, site []string, pay words.Payer, damaged string) (*histories, error) {
@@ -68,7 +70,7 @@ func (e Engine) historiesOf(ctx context.Context, c Collection, site []string, pa
 	if err != nil {
 		return nil, err
 	}
-	h := &histories{s, make([]*shownPart, len(parts))}
+	h := &histories{source: s, parts: make([]*shownPart, len(parts))}
 	if err := eachPart(ctx, parts, func(ctx context.Context, i int) error {
 		p := &shownPart{part: parts[i]}
 		h.parts[i] = p
@@ -90,45 +92,43 @@ func (e Engine) historiesOf(ctx context.Context, c Collection, site []string, pa
 	if err := s.findUnindexed(parts); err != nil {
 		return nil, err
 	}
-	findsNew, err := s.findsNewPages()
-	if err != nil {
+	if h.startingPoint, err = s.firstEnd(); err != nil {
 		return nil, err
+	}
+	firstWaiting := int64(math.MaxInt64) // Whatever that crawl has would seem new in later ones.
+	for _, c := range s.unindexed {
+		if c.IsWaiting() {
+			firstWaiting = min(firstWaiting, c.Started)
+		}
 	}
 	for _, p := range h.parts {
 		for _, portion := range p.portions {
 			m := s.members[portion.Crawl]
-			p.members, p.findsNew = append(p.members, m), append(p.findsNew, m != nil && findsNew(m))
+			findsNew := m != nil && h.startingPoint <= m.Started && h.startingPoint < m.Ended && m.Started <= firstWaiting
+			p.members, p.findsNew = append(p.members, m), append(p.findsNew, findsNew)
 		}
 	}
 	return h, nil
 }
 
-// findsNewPages returns a function that says of a crawl whether the index knows what the collection had before it. That is not so for
-// the collection's first crawl, nor for the first after those that keep_days has thinned, nor while an earlier one waits to be indexed.
-func (s *source) findsNewPages() (func(*wire.Member) bool, error) {
-	thinnedUntil, firstEnd, firstWaiting := int64(math.MinInt64), int64(math.MaxInt64), int64(math.MaxInt64)
+// firstEnd returns the starting point.
+func (s *source) firstEnd() (int64, error) {
+	thinnedUntil, first := int64(math.MinInt64), int64(math.MaxInt64)
 	for _, m := range s.members {
 		if m.Pruned {
 			thinnedUntil = max(thinnedUntil, m.Ended)
 		}
 	}
 	for id, m := range s.members {
-		if segment.HasPages(m) && m.Urls > 0 && thinnedUntil < m.Ended && m.Ended < firstEnd {
+		if segment.HasPages(m) && m.Urls > 0 && thinnedUntil < m.Ended && m.Ended < first {
 			if isShown, err := s.showsCrawl(id); err != nil {
-				return nil, err
+				return 0, err
 			} else if isShown {
-				firstEnd = m.Ended
+				first = m.Ended
 			}
 		}
 	}
-	for _, c := range s.unindexed {
-		if c.IsWaiting() {
-			firstWaiting = min(firstWaiting, c.Started)
-		}
-	}
-	return func(m *wire.Member) bool {
-		return firstEnd <= m.Started && firstEnd < m.Ended && m.Started <= firstWaiting
-	}, nil
+	return first, nil
 }
 
 // IsWaiting is false if the crawl stays as it is until somebody acts.
@@ -173,11 +173,15 @@ func (p *shownPart) askViewer(ctx context.Context) (err error) {
 	return err
 }
 
-// take appends the sightings of a page with which some of the part's pages may begin. It returns the pages that follow.
-func (p *shownPart) take(history []sighting, pages segment.Pages, id uint64) ([]sighting, segment.Pages) {
+func (p *shownPart) isBlocked(version int) bool {
+	return p.of.Viewer.Blocks != nil && (p.fromBlocked.has(version) || p.byBlocks(version) == words.Hidden)
+}
+
+// take appends the sightings of a page with which some of the part's pages may begin.
+func (p *shownPart) take(history []sighting, pages segment.Pages, id uint64) []sighting {
 	for ; len(pages) > 0 && pages[0].ID == id; pages = pages[1:] {
 		version := pages[0].Version
-		if !p.site.has(version) || p.fromBlocked.has(version) || p.byBlocks(version) == words.Hidden {
+		if !p.site.has(version) || p.isBlocked(version) {
 			continue
 		}
 		shown, wasAsked := p.asked[version]
@@ -191,7 +195,7 @@ func (p *shownPart) take(history []sighting, pages segment.Pages, id uint64) ([]
 			history = append(history, sighting{p, uint32(version), portion, millis[i]})
 		}
 	}
-	return history, pages
+	return history
 }
 
 // inOrder sorts a page's sightings, the oldest first. Two portions may have the same capture.
@@ -206,39 +210,7 @@ func inOrder(history []sighting) []sighting {
 // of returns the history of the page with an id.
 func (h *histories) of(id uint64) (history []sighting) {
 	for _, p := range h.parts {
-		history, _ = p.take(history, p.pages.From(id), id)
+		history = p.take(history, p.pages.From(id), id)
 	}
 	return inOrder(history)
-}
-
-// each calls see with every page's history, which it must not keep.
-func (h *histories) each(ctx context.Context, see func(id uint64, history []sighting)) error {
-	type rest struct {
-		*shownPart
-		left segment.Pages
-	}
-	var rests []rest
-	var captures int64
-	for _, p := range h.parts {
-		if len(p.site) > 0 {
-			rests, captures = append(rests, rest{p, p.pages}), captures+p.Segment.Captures
-		}
-	}
-	if err := h.pay(ctx, time.Duration(captures)*historyCost); err != nil {
-		return err
-	}
-	var history []sighting
-	for id, more := uint64(0), true; more; {
-		next := uint64(math.MaxUint64)
-		history, more = history[:0], false
-		for i := range rests {
-			r := &rests[i]
-			if history, r.left = r.take(history, r.left, id); len(r.left) > 0 {
-				next, more = min(next, r.left[0].ID), true
-			}
-		}
-		see(id, inOrder(history))
-		id = next
-	}
-	return nil
 }

@@ -4,6 +4,8 @@
 // segments, keeps the captures that its Viewer shows (viewer.go), and joins the copies of each version. A version without such
 // a capture is no hit, and is in no total. Only then does it read the texts of the few hits that it returns.
 //
+// The same segments give the history of each page (history.go), and so a collection's changes and diffs.
+//
 // A search believes a segment only about texts. Whether a crawl is in the collection, withheld or blocked, it asks anew.
 package search
 
@@ -12,6 +14,7 @@ import (
 	"context"
 	"errors"
 	"hash/crc32"
+	"hash/maphash"
 	"math"
 	"slices"
 	"time"
@@ -42,12 +45,15 @@ const (
 type Engine struct {
 	tables index.Reader
 	cache  *lru.Cache
+
+	cleared *lru.Cache // of trails
+	seed    maphash.Seed
 }
 
 // NewEngine returns an Engine that has read nothing yet.
 func NewEngine(s store.Store) Engine {
 	cache := lru.New(cacheBytes)
-	return Engine{index.NewReader(s, cache), cache}
+	return Engine{index.NewReader(s, cache), cache, lru.New(clearedBytes), maphash.MakeSeed()}
 }
 
 // A Collection is one that is to be searched.

@@ -1,6 +1,7 @@
 package public
 
 // This file writes a list of changes as JSON, as an Atom feed or as CSV.
+// People pass on entries and spreadsheets. So those have no links to captures, each of which may open a whole private collection.
 
 import (
 	"bytes"
@@ -87,7 +88,7 @@ func (c ChangeCall) Answer(in *wire.CollectionRecord, list api.ChangeList, diffP
 }
 
 func spreadsheet(changes []api.Change) ([]byte, error) {
-	rows := [][]string{{"url", "kind", "before", "after", "words_added", "words_removed", "title", "before_link", "after_link", "crawl"}}
+	rows := [][]string{{"url", "kind", "before", "after", "words_added", "words_removed", "title", "crawl"}}
 	for _, c := range changes {
 		before := ""
 		if c.Before != nil {
@@ -95,7 +96,7 @@ func spreadsheet(changes []api.Change) ([]byte, error) {
 		}
 		rows = append(rows, []string{
 			asText(c.URL), c.Kind, before, c.After.Format(time.RFC3339Nano), strconv.Itoa(c.WordsAdded), strconv.Itoa(c.WordsRemoved),
-			asText(c.Title), c.BeforeLink, c.AfterLink, c.Crawl,
+			asText(c.Title), c.Crawl,
 		})
 	}
 	var file bytes.Buffer
@@ -161,9 +162,6 @@ func (f feed) atom() ([]byte, error) {
 			ID: atomID(c.Id, change.URL, change.After.UnixMilli()), Title: change.Kind + ": " + cmp.Or(change.Title, change.URL), Updated: change.After,
 			Content: fmt.Sprintf("%s\nWords added: %d. Words removed: %d.", change.URL, change.WordsAdded, change.WordsRemoved),
 			Links:   []atomLink{{"alternate", f.diffPage + "?" + query.Encode()}},
-		}
-		if change.AfterLink != "" {
-			entry.Links = append(entry.Links, atomLink{"related", change.AfterLink})
 		}
 		all.Entries = append(all.Entries, entry)
 	}

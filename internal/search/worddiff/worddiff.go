@@ -65,7 +65,7 @@ func Compare(before, after string) (d Diff) {
 			d.Rows = append(d.Rows, Row{Before: spans, After: spans})
 		}
 	}
-	for _, edit := range edits(a, b, passes) {
+	for _, edit := range edits(a, b) {
 		addSame(a[done:edit.Start])
 		d.addDiffering(a[edit.Start:edit.End], b[edit.ReplStart:edit.ReplEnd])
 		done = edit.End
@@ -78,25 +78,56 @@ func linesOf(text string) []string {
 	return strings.FieldsFunc(text, func(r rune) bool { return r == '\n' })
 }
 
-// edits returns the runs of a that other runs replace in b.
-func edits(a, b []string, passes int) (all []lcs.Diff) {
-	if len(a) == 0 || len(b) == 0 || passes == 0 {
-		return []lcs.Diff{{End: len(a), ReplEnd: len(b)}}
-	}
-	for _, e := range lcs.DiffLines(a, b) {
-		if e.End-e.Start == len(a) && e.ReplEnd-e.ReplStart == len(b) {
-			return append(all, e)
+// edits returns the runs of a that other runs replace in b. What only one of them has would use up the passes, so it is set aside first.
+func edits(a, b []string) (all []lcs.Diff) {
+	sharedA, placesInA := shared(a, b)
+	sharedB, placesInB := shared(b, a)
+	var next lcs.Diff
+	keep := func(inA, inB int) {
+		if next.End, next.ReplEnd = inA, inB; next.Start < inA || next.ReplStart < inB {
+			all = append(all, next)
 		}
-		for _, inner := range edits(a[e.Start:e.End], b[e.ReplStart:e.ReplEnd], passes-1) {
-			all = append(all, lcs.Diff{Start: e.Start + inner.Start, End: e.Start + inner.End, ReplStart: e.ReplStart + inner.ReplStart, ReplEnd: e.ReplStart + inner.ReplEnd})
-		}
+		next.Start, next.ReplStart = inA+1, inB+1
 	}
+	align(sharedA, sharedB, 0, 0, passes, func(i, j int) { keep(placesInA[i], placesInB[j]) })
+	keep(len(a), len(b))
 	return all
+}
+
+// shared returns the members of a list that another has too, and their places.
+func shared(list, other []string) (members []string, places []int) {
+	has := map[string]bool{}
+	for _, member := range other {
+		has[member] = true
+	}
+	for i, member := range list {
+		if has[member] {
+			members, places = append(members, member), append(places, i)
+		}
+	}
+	return members, places
+}
+
+// align calls keep, in order, with the places of each pair that stays. The lists begin at two offsets.
+func align(a, b []string, inA, inB, passes int, keep func(inA, inB int)) {
+	if len(a) == 0 || len(b) == 0 || passes == 0 {
+		return
+	}
+	i, j := 0, 0
+	for _, e := range append(lcs.DiffLines(a, b), lcs.Diff{Start: len(a), End: len(a), ReplStart: len(b), ReplEnd: len(b)}) {
+		for ; i < e.Start; i, j = i+1, j+1 {
+			keep(inA+i, inB+j)
+		}
+		if e.End-e.Start < len(a) || e.ReplEnd-e.ReplStart < len(b) {
+			align(a[e.Start:e.End], b[e.ReplStart:e.ReplEnd], inA+e.Start, inB+e.ReplStart, passes-1, keep)
+		}
+		i, j = e.End, e.ReplEnd
+	}
 }
 
 func (d *Diff) addDiffering(before, after []string) {
 	a, b := sideOf(before), sideOf(after)
-	for _, edit := range edits(a.words, b.words, passes) {
+	for _, edit := range edits(a.words, b.words) {
 		d.Removed += a.mark(edit.Start, edit.End)
 		d.Added += b.mark(edit.ReplStart, edit.ReplEnd)
 	}
