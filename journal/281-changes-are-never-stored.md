@@ -35,7 +35,7 @@ A worker would be the better place to count, but only coordinators know the bloc
 | nothing since that time, warm | 1,243 and 1,271 ms | 33 and 40 ms | 200 ms |
 | one site, warm | 43 and 47 ms | 21 and 28 ms | 480 ms |
 
-The second build also reads 32 suspects at once instead of 16, which took the first row's wait from 1,280 ms to 740 ms.
+The second build also reads more suspects at once, and remembers those that it has cleared. The first row waited 1,280 ms for the store before that.
 
 Noise is what costs. With 20,000 pages that differ only in an ignored line, and lie far apart, the first three calls each used their two seconds and listed nothing. The coordinator remembers a hash of each history that turned out to be no change, so repeated calls get further, up to 300,000 captures. A million noisy pages need a job on the workers that stores such verdicts.
 
