@@ -131,9 +131,7 @@ func (d *Diff) addDiffering(before, after []string) {
 		d.Removed += a.mark(edit.Start, edit.End)
 		d.Added += b.mark(edit.ReplStart, edit.ReplEnd)
 	}
-	for i := range max(len(before), len(after)) {
-		d.Rows = append(d.Rows, Row{a.spans(i), b.spans(i), true})
-	}
+	d.addRows(a, b)
 }
 
 // A side is a run of one text's lines.
@@ -166,11 +164,8 @@ func (s *side) mark(from, until int) (words int) {
 	return until - from
 }
 
-// spans returns the pieces of a line, or none if the side has no such line.
+// spans returns the pieces of a line.
 func (s *side) spans(number int) (spans []Span) {
-	if number >= len(s.lines) {
-		return nil
-	}
 	line, done, end := s.lines[number], 0, s.firsts[number+1]
 	cut := func(at int, differs bool) {
 		if at > done {
