@@ -106,7 +106,7 @@ func newRoot() *cobra.Command {
 	}
 	group("Crawls:", crawlCommand(), listCommand(), statusCommand(), partitionsCommand(), addSeedsCommand(), setCommand(), downloadCommand(), shareCommand(), reportCommand(), pywbCommand(),
 		suspendCommand(), resumeCommand(), cancelCommand(), retryCommand(), verifyCommand(), deleteCommand(), watchCommand(), scheduleCommand(), webhookCommand(), tokenCommand())
-	group("Collections:", collectionCommand(), searchCommand(), saveCommand(), importCommand(), blockCommand(), releaseCommand())
+	group("Collections:", collectionCommand(), searchCommand(), changesCommand(), diffCommand(), saveCommand(), importCommand(), blockCommand(), releaseCommand())
 	group("Running a cluster:", demoCommand(), upCommand(),
 		withSecret(coordinatorCommand()), withSecret(workerCommand()), withSecret(rendererCommand()), cellCommand())
 	group("For its operator:", clusterCommand(), tenantCommand(), hostCommand(), withSecret(ledgerCommand()), profileCommand())

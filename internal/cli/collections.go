@@ -28,9 +28,14 @@ func collectionCommand() *cobra.Command {
 		Use: "create NAME", Short: "Make a collection. Its name never changes", Args: cobra.ExactArgs(1),
 		Example: "  fairshare collection create state-news --title 'State news' --metadata subject=Elections",
 	}
-	set := &cobra.Command{Use: "set NAME", Short: "Change a collection's title, access, search or metadata", Args: cobra.ExactArgs(1)}
+	set := &cobra.Command{Use: "set NAME", Short: "Change a collection's title, access, search or metadata, or what counts as a change", Args: cobra.ExactArgs(1)}
 	addCollectionFlags(create, &made.CollectionPatch)
 	addCollectionFlags(set, &patch)
+	var watch watchFlags
+	var sites []string
+	watch.add(set)
+	set.Flags().StringArrayVar(&watch.unignore, "unignore", nil, "remove this `pattern` from the lines to ignore (repeatable)")
+	set.Flags().StringArrayVar(&sites, "for-site", nil, "apply --within and the flags that ignore only to this `domain`, or to URLs that begin so (repeatable)")
 	list := &cobra.Command{Use: "list", Short: "List collections", Args: cobra.NoArgs}
 	show := &cobra.Command{Use: "show NAME", Short: "Show a collection, and how much it holds", Args: cobra.ExactArgs(1)}
 	remove := &cobra.Command{Use: "delete NAME", Short: "Delete a collection. Its crawls stay", Args: cobra.ExactArgs(1)}
@@ -43,11 +48,10 @@ func collectionCommand() *cobra.Command {
 			return c.CreateCollection(ctx, made)
 		}, showCollection),
 		withCall(set, func(ctx context.Context, c *client.Client, args []string) (api.Collection, error) {
-			return amend(ctx, args[0], c.Collection, c.UpdateCollection, func(old api.Collection) (api.CollectionPatch, error) {
-				p := patch
-				p.MetadataWas, p.Metadata = metadataWas(old.Metadata, p.Metadata), withMetadata(old.Metadata, p.Metadata)
-				return p, nil
-			})
+			if len(sites) > 0 && !watch.areGiven() {
+				return api.Collection{}, usageError("--for-site needs --within, --ignore, --ignore-line or --unignore")
+			}
+			return amendCollection(ctx, c, args[0], patch, watch, sites)
 		}, showCollection),
 		withCall(list, func(ctx context.Context, c *client.Client, _ []string) (api.CollectionPage, error) {
 			all, err := c.ListCollections(ctx)
@@ -62,6 +66,17 @@ func collectionCommand() *cobra.Command {
 			return c.Collection(ctx, args[0])
 		}, showCollection),
 		capturesCommand(), pagesCommand(), replayLinkCommand(), removing(remove, (*client.Client).DeleteCollection, "%s is deleted"))
+}
+
+func amendCollection(ctx context.Context, c *client.Client, name string, patch api.CollectionPatch, watch watchFlags, sites []string) (api.Collection, error) {
+	return amend(ctx, name, c.Collection, c.UpdateCollection, func(old api.Collection) (p api.CollectionPatch, err error) {
+		p = patch
+		p.MetadataWas, p.Metadata = metadataWas(old.Metadata, p.Metadata), withMetadata(old.Metadata, p.Metadata)
+		if p.Watch, err = watch.applyTo(old.Watch, sites); p.Watch != nil {
+			p.WatchWas = &old.Watch
+		}
+		return p, err
+	})
 }
 
 func addCollectionFlags(cmd *cobra.Command, patch *api.CollectionPatch) {
@@ -125,6 +140,14 @@ func showCollection(w io.Writer, c api.Collection) {
 	row(w, "holds", plural(int(c.Crawls), "crawl")+", "+size(c.Bytes))
 	if c.First != nil && c.Last != nil {
 		row(w, "captured", c.First.Local().Format(time.DateTime)+" to "+c.Last.Local().Format(time.DateTime))
+	}
+	for _, s := range append([]api.SiteWatch{{Site: "all sites", Within: c.Watch.Within, Ignore: c.Watch.Ignore}}, c.Watch.Sites...) {
+		if s.Within != "" {
+			row(w, "within", s.Within+"  (for "+s.Site+")")
+		}
+		for _, pattern := range s.Ignore {
+			row(w, "ignore", pattern+"  (for "+s.Site+")")
+		}
 	}
 	showMetadata(w, c.Metadata)
 }

@@ -76,10 +76,7 @@ func showHits(w io.Writer, found api.SearchResults) {
 		row(w, clip(cmp.Or(hit.Title, hit.URL), 200))
 		var snippet strings.Builder
 		for _, piece := range hit.Pieces() {
-			if piece.Marked {
-				piece.Text = "«" + piece.Text + "»"
-			}
-			snippet.WriteString(piece.Text)
+			snippet.WriteString(markedIf(piece.Marked, piece.Text))
 		}
 		saved := hit.First.Local().Format(time.DateTime)
 		if last := hit.Last.Local().Format(time.DateTime); last != saved {
@@ -101,6 +98,13 @@ func showHits(w io.Writer, found api.SearchResults) {
 	if found.UnreadPages > 0 {
 		row(w, fmt.Sprintf("The text of %s could not be read in full.", plural(found.UnreadPages, "page")))
 	}
+}
+
+func markedIf(marked bool, text string) string {
+	if marked {
+		return "«" + text + "»"
+	}
+	return text
 }
 
 func showUnindexed(w io.Writer, what string, crawls int, stopped string) {

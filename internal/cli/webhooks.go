@@ -15,10 +15,10 @@ import (
 func webhookCommand() *cobra.Command {
 	var events []string
 	create := &cobra.Command{Use: "create URL", Short: "Add a webhook, and print its secret", Args: cobra.ExactArgs(1)}
-	create.Flags().StringSliceVar(&events, "event", nil, "post only these `states`, like finished,paused (default: all)")
+	create.Flags().StringSliceVar(&events, "event", nil, "post only these `events`: states like finished,paused, or page.changed (default: all states)")
 	list := &cobra.Command{Use: "list", Short: "List webhooks, and how their deliveries are going", Args: cobra.NoArgs}
 	remove := &cobra.Command{Use: "delete WEBHOOK", Short: "Delete a webhook, and the events that wait for it", Args: cobra.ExactArgs(1)}
-	return parent("webhook", "Have changes of your crawls' states posted to a URL",
+	return parent("webhook", "Have changes of your crawls' states, or of pages, posted to a URL",
 		withCall(create, func(ctx context.Context, c *client.Client, args []string) (api.Webhook, error) {
 			return c.CreateWebhook(ctx, api.WebhookRequest{URL: args[0], Events: events})
 		}, func(w io.Writer, hook api.Webhook) {
@@ -31,7 +31,7 @@ func webhookCommand() *cobra.Command {
 		}, func(w io.Writer, list api.WebhookList) {
 			row(w, "ID", "TENANT", "URL", "EVENTS", "PENDING", "DROPPED", "LAST ERROR")
 			for _, hook := range list.Webhooks {
-				row(w, hook.ID, hook.Tenant, clip(hook.URL, 50), cmp.Or(strings.Join(hook.Events, ","), "all"), hook.Pending, hook.Dropped, *cmp.Or(hook.LastError, new("")))
+				row(w, hook.ID, hook.Tenant, clip(hook.URL, 50), cmp.Or(strings.Join(hook.Events, ","), "all states"), hook.Pending, hook.Dropped, *cmp.Or(hook.LastError, new("")))
 			}
 		}),
 		removing(remove, (*client.Client).DeleteWebhook, "%s is deleted"))

@@ -56,7 +56,7 @@ func (g *guide) withAccount() *guide {
 func (g *guide) serveSite(w http.ResponseWriter, r *http.Request) {
 	switch r.URL.Path {
 	case "/":
-		fmt.Fprintf(w, `<!doctype html><title>Edition %d</title><a href="/article">Article</a> <a href="/calendar/">Events</a> <a href="https://unlisted.example/article">Neighbour</a>`, g.edition.Load())
+		fmt.Fprintf(w, `<!doctype html><title>Edition %d</title><h1>Edition %[1]d</h1><a href="/article">Article</a> <a href="/calendar/">Events</a> <a href="https://unlisted.example/article">Neighbour</a>`, g.edition.Load())
 	case "/article":
 		g.stalled.RLock()
 		defer g.stalled.RUnlock()
@@ -152,10 +152,11 @@ func TestTheGuideToWatchingPagesWorks(t *testing.T) {
 	g.run("cat now.log", `duplicate:digest`)
 	g.edition.Add(1)
 	g.run(again)
-	g.step(`(?m)(^\d{14} +200 .*\n){3}`)
-	if versions := regexp.MustCompile(`\d{14} \{"digest"`).FindAllString(g.step(), -1); len(versions) != 2 {
-		t.Errorf("the index lists %d versions, want 2", len(versions))
+	g.run(`until fairshare changes notices --json | grep '"unindexed_crawls": 0'; do :; done`)
+	if changes := g.step(`(?m)^- .*«0»`, `(?m)^\+ .*«1»`); strings.Count(changes, " changed ") != 1 {
+		t.Errorf("want one change among three captures:\n%s", changes)
 	}
+	g.step(`ignore +\^Updated at`)
 	g.matches(followLink(g.step()), `^200`, `(?s)\d{23}/https://town.test/.*\d{23}/https://town.test/`)
 	pause(g.step(`only what is new`))
 	again = g.blocks[0]

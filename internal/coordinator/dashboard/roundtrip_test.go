@@ -66,7 +66,8 @@ func furnish(t *testing.T, cluster *localtest.Cluster) *furnished {
 	create("POST /v1/tenants", "name", `{"name": "library", "max_running": 0, "max_queued": 9, "max_weight": 8, "total_weight": null, "max_bytes": 500,
 		"min_delay_ms": 5, "max_connections": 4, "may_ignore_robots": false, "may_send_changes": true}`, api.TenantRequest{}, api.TenantPatch{})
 	create("PUT /v1/hosts/big.test", "", `{"delay_ms": 0, "connections": 100, "widen": true}`, api.HostRequest{}, api.HostPatch{})
-	create("POST /v1/collections", "name", `{"name": "news", "title": "News ", "access": "unlisted", "search": "always", "metadata_was": {}, "metadata": `+everyElement+`}`,
+	create("POST /v1/collections", "name", `{"name": "news", "title": "News ", "access": "unlisted", "search": "always", "metadata_was": {}, "watch_was": {"within": "", "ignore": [], "sites": []},
+		"watch": {"within": "main", "ignore": [" ^a "], "sites": [{"site": "a.test", "within": "p", "ignore": ["b"]}]}, "metadata": `+everyElement+`}`,
 		api.CollectionRequest{}, api.CollectionPatch{})
 	f.schedule = create("POST /v1/schedules", "id", `{"cron": "30 14 * * 1", "timezone": "Asia/Kathmandu", "dedup": true, "paused": true, "keep_days": 0.25, "crawl": `+everySetting+`}`,
 		api.ScheduleRequest{}, api.SchedulePatch{})

@@ -10,6 +10,8 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
+	"github.com/harborlight/fairshare/internal/api/client"
+	"github.com/harborlight/fairshare/internal/cli/local"
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
 	"github.com/harborlight/fairshare/internal/sys/ports"
 )
@@ -163,6 +165,23 @@ func TestTheTutorialWorksAsWritten(t *testing.T) {
 		reader.sees("gazette.test" + step[0])
 		reader.sees(step[1])
 	}
+	info := must(local.ReadInfo(filepath.Join(term.dir, "practice/cluster")))
+	operator := must(client.New(client.Config{URLs: info.API, Token: info.Token}))
+	localtest.AwaitIndex(t, operator, "gazette")
+	term.next()
+	term.says(`«town» «council»`)
+	term.next()
+	localtest.AwaitIndex(t, operator, "gazette")
+	term.next()
+	term.says(`changed +\+1 -1 +The Harbour Gazette`)
+	term.says(`\+ Minutes of the «county» council`)
+	b.press("Sign out")
+	b.signIn(info.Token)
+	for _, label := range []string{"Collections", "gazette", "See what has changed", "The Harbour Gazette"} {
+		b.press(label)
+	}
+	b.marks(".pair del, .pair ins", "town,county")
+	b.illustrate("diff", 440)
 	term.next()
 	term.allWereTried()
 }

@@ -18,7 +18,7 @@ type shownHit struct {
 	Saved, Dates string
 }
 
-// showHits takes the parameters of P/search. It shows what is wrong with them beside the form, where the reader can mend it.
+// showHits takes the parameters of P/search.
 func (r *request) showHits(ctx context.Context) error {
 	asked := r.URL.Query()
 	data := fields{"Asked": asked, "Narrowed": asked.Get("site")+asked.Get("from")+asked.Get("to")+asked.Get("type")+asked.Get("sort") != ""}
@@ -26,11 +26,8 @@ func (r *request) showHits(ctx context.Context) error {
 		return r.showOfCollection(http.StatusOK, "find", data)
 	}
 	found, err := r.search(ctx, r.path())
-	if p, ok := errors.AsType[*problem](err); ok && p.status == http.StatusBadRequest {
-		data["Wrong"] = inReadersWords(p.Detail)
-		return r.showOfCollection(p.status, "find", data)
-	} else if err != nil {
-		return err
+	if err != nil {
+		return r.showWrong("find", data, err)
 	}
 	var hits []shownHit
 	for _, h := range found.Hits {
@@ -42,15 +39,31 @@ func (r *request) showHits(ctx context.Context) error {
 		hits = append(hits, shownHit{h, saved, r.path() + "/*/" + url})
 	}
 	data["Found"], data["Hits"] = found, hits
+	return r.showOfCollection(http.StatusOK, "find", r.withPaging(data, "find", found.Next))
+}
+
+// withPaging adds the links to the first and the next part of a list.
+func (r *request) withPaging(data fields, page string, next *string) fields {
+	asked := r.URL.Query()
 	if asked.Has("cursor") {
 		asked.Del("cursor")
-		data["First"] = r.path() + "/find?" + asked.Encode()
+		data["First"] = r.path() + "/" + page + "?" + asked.Encode()
 	}
-	if found.Next != nil {
-		asked.Set("cursor", *found.Next)
-		data["Next"] = r.path() + "/find?" + asked.Encode()
+	if next != nil {
+		asked.Set("cursor", *next)
+		data["Next"] = r.path() + "/" + page + "?" + asked.Encode()
 	}
-	return r.showOfCollection(http.StatusOK, "find", data)
+	return data
+}
+
+// showWrong shows what is wrong with a parameter beside its form, where the reader can mend it. It returns any other error.
+func (r *request) showWrong(page string, data fields, err error) error {
+	p, ok := errors.AsType[*problem](err)
+	if !ok || p.status != http.StatusBadRequest {
+		return err
+	}
+	data["Wrong"] = inReadersWords(p.Detail)
+	return r.showOfCollection(p.status, page, data)
 }
 
 // inReadersWords names a parameter that a message begins with as the forms do.

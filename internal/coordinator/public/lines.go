@@ -26,7 +26,7 @@ func placesFor(l link, target *url.URL) int64 {
 			asked.Del("limit")
 		}
 		return int64(1 + min(min(max(cmp.Or(limitOf(asked), 1000), 0), 1<<20)*lineBytes, 3*cdx.MaxBytes)>>20)
-	case hits, hitsPage, changeList, diffData:
+	case hits, hitsPage, changeList, changesPage, diffData, diffPage:
 		return 32
 	case front, dates:
 		return 4

@@ -14,17 +14,19 @@ import (
 type view int
 
 const (
-	front      view = iota // P/
-	lines                  // P/cdx
-	hits                   // P/search
-	hitsPage               // P/find
-	changeList             // P/changes
-	diffData               // P/diff
-	dates                  // P/*/URL, or P/2027*/URL
-	timeMap                // P/timemap/link/URL
-	timeGate               // P/URL
-	replayed               // P/TIMESTAMP/URL
-	asServed               // P/TIMESTAMPid_/URL
+	front       view = iota // P/
+	lines                   // P/cdx
+	hits                    // P/search
+	hitsPage                // P/find
+	changeList              // P/changes
+	changesPage             // P/changed
+	diffPage                // P/compare
+	diffData                // P/diff
+	dates                   // P/*/URL, or P/2027*/URL
+	timeMap                 // P/timemap/link/URL
+	timeGate                // P/URL
+	replayed                // P/TIMESTAMP/URL
+	asServed                // P/TIMESTAMPid_/URL
 )
 
 // isData reports whether a view is for programs, and is made from the search index.
@@ -64,6 +66,10 @@ func parseLink(text string) (l link, err error) {
 		return link{view: changeList}, nil
 	case "diff":
 		return link{view: diffData}, nil
+	case "changed":
+		return link{view: changesPage}, nil
+	case "compare":
+		return link{view: diffPage}, nil
 	case "cdx":
 		return link{view: lines}, nil
 	}

@@ -192,6 +192,10 @@ func (r *request) serveView(ctx context.Context, l link) error {
 		return r.serveChanges(ctx)
 	case diffData:
 		return r.serveDiff(ctx)
+	case changesPage:
+		return r.showChanges(ctx)
+	case diffPage:
+		return r.showDiff(ctx)
 	case dates:
 		return r.showDates(ctx, l)
 	case timeMap:

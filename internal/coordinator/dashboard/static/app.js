@@ -3,9 +3,11 @@
 
 import { call, may, reportOutage } from "./api.js";
 import { blocksPage } from "./blocks.js";
+import { changesPage } from "./changes.js";
 import { clusterPage } from "./cluster.js";
 import { collectionPage, collectionsPage } from "./collections.js";
 import { crawlPage } from "./crawl.js";
+import { diffPage } from "./diff.js";
 import { h, render } from "./dom.js";
 import { field, form } from "./forms.js";
 import { listPage } from "./list.js";
@@ -35,6 +37,8 @@ const routes = [
   { pattern: /^\/crawls\/(\w+)$/, page: crawlPage, title: "Crawl", role: "reader" },
   { pattern: /^\/crawls\/(\w+)\/report$/, page: reportPage, title: "Report", role: "reader" },
   { pattern: /^\/collections\/(\w[\w.-]*)$/, page: collectionPage, title: "Collection", role: "reader" },
+  { pattern: /^\/collections\/(\w[\w.-]*)\/changes$/, page: changesPage, title: "Changes", role: "reader" },
+  { pattern: /^\/collections\/(\w[\w.-]*)\/diff$/, page: diffPage, title: "A change", role: "reader" },
   { pattern: /^\/schedules\/(\w+)$/, page: schedulePage, title: "Schedule", role: "reader" },
 ];
 

@@ -3,6 +3,7 @@
 import { call, create, may, mayAddTo, order, path, poll } from "./api.js";
 import { addBlock } from "./blocks.js";
 import { captureActions, findCard, replaysCollections, showFailure, viewCollection } from "./captures.js";
+import { linkTo } from "./changes.js";
 import { h, render } from "./dom.js";
 import { nameFor } from "./fields.js";
 import * as format from "./format.js";
@@ -56,7 +57,9 @@ export function collectionPage(main, { me, id: name, query, signal }) {
       const before = collection;
       collection = latest;
       const own = { collection: name, tenant: latest.tenant };
-      if (!before) main.replaceChildren(head, about, searchCard(name, tenant), h("div", { class: "columns" }, pages, captures), latestCrawls("Crawls", own, me, signal), importsOf(own, signal));
+      if (!before) main.replaceChildren(head, about,
+        searchCard(name, tenant, h("p", {}, h("a", { href: linkTo({ name, tenant }, "changes") }, "See what has changed"))),
+        h("div", { class: "columns" }, pages, captures), latestCrawls("Crawls", own, me, signal), importsOf(own, signal));
       if (!before || ["public_url", "crawls", "last"].some((key) => before[key] !== latest[key])) search();
       document.title = `${latest.title || name} · fairshare`;
       render(head, header(latest, { me, tenant }, refresh));

@@ -2,6 +2,7 @@
 
 import { lookups, may, mayAddTo, order, ownerOf, path, poll } from "./api.js";
 import { captureActions, findCard, frontPage, indexOfCrawl, share, view } from "./captures.js";
+import { linkTo } from "./changes.js";
 import { h, render } from "./dom.js";
 import { exclusionCard } from "./exclusions.js";
 import * as format from "./format.js";
@@ -234,6 +235,7 @@ const wasSignedIn = (crawl) => (crawl.import ? crawl.files?.signed_in : crawl.se
 const aboutCard = (crawl, collection, me, can) => card("About",
   facts(
     ["Collection", collection ? [collectionLink(crawl, me, collection.title), ` (${collection.access})`] : "None"],
+    collection && hasEnded(crawl) && ["Changes", h("a", { href: linkTo({ name: collection.name, tenant: ownerOf(crawl, me) }, "changes", { crawl: crawl.id }) }, "Those that this crawl found")],
     wasSignedIn(crawl) && [crawl.import ? "Its files were made signed in" : "It was signed in", crawl.withheld ? "Kept from the public until an admin releases it" : "Released to the public"],
     crawl.session_in_clear && ["Values of the session that pages’ scripts can read", crawl.session_in_clear.join(", ")],
     ...metadataFacts(crawl.metadata),

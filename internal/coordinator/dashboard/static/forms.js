@@ -45,6 +45,7 @@ function readersOf(form) {
   const control = (name) => form.elements.namedItem(name);
   return {
     text: (name) => control(name).value.trim(),
+    exactly: (name) => control(name).value,
     lines: (name) => control(name).value.split("\n").map((line) => line.trim()).filter(Boolean),
     number: (name) => (control(name).value === "" ? null : control(name).valueAsNumber),
     checked: (name) => control(name).checked,

@@ -17,8 +17,8 @@ const wordsField = (label, value, hint) => h("div", { class: "inline" },
   field(label, h("input", { type: "search", name: "q", value, required: true, maxlength: 1000, dir: "auto" }), hint), h("button", { class: "primary" }, "Search"));
 
 // searchCard leads from a collection's page to a search of it.
-export const searchCard = (collection, tenant) => h("section", { class: "card", "aria-label": "Search" },
-  form((read) => { location.hash = `/search?${given({ q: read.text("q"), collection, tenant })}`; }, wordsField("Words in its pages and PDFs")));
+export const searchCard = (collection, tenant, ...below) => h("section", { class: "card", "aria-label": "Search" },
+  form((read) => { location.hash = `/search?${given({ q: read.text("q"), collection, tenant })}`; }, wordsField("Words in its pages and PDFs")), below);
 
 export async function searchPage(main, { me, query, signal }) {
   const asked = Object.fromEntries(["q", "collection", "tenant", ...filters].map((name) => [name, query.get(name) ?? ""]));

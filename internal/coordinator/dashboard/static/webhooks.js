@@ -1,4 +1,4 @@
-// Webhooks: where changes of crawls' states are posted.
+// Webhooks: where changes of crawls' states, and of pages, are posted.
 
 import { create, order, path } from "./api.js";
 import { h } from "./dom.js";
@@ -22,7 +22,7 @@ export function webhooksPage(main, { me, signal }) {
     rowsOf: (body) => body.webhooks,
     nameOf: (hook) => `${hook.url} ${hook.id}`,
     signal,
-    whenEmpty: () => empty("No webhooks yet", h("p", {}, "A webhook tells another system, such as your catalogue, when one of your crawls has finished or needs you.")),
+    whenEmpty: () => empty("No webhooks yet", h("p", {}, "A webhook tells another system, such as your catalogue, when one of your crawls has finished or needs you, or when pages have changed.")),
     columns: [
       { label: "Receiver", class: "lead", cell: (hook) => [hook.url, h("small", {}, hook.events.join(", ") || "every change of state")] },
       me.operator && { label: "Tenant", class: "tenant", cell: (hook) => hook.tenant },
@@ -35,7 +35,8 @@ export function webhooksPage(main, { me, signal }) {
 function addWebhook(changed) {
   async function submit(read) {
     const events = states.filter(read.checked).map((state) => `crawl.${state}`);
-    if (events.length === 0) throw new Error("Choose at least one state.");
+    if (read.checked("page.changed")) events.push("page.changed");
+    if (events.length === 0) throw new Error("Choose at least one event.");
     const { secret } = await create("/v1/webhooks", { body: { url: read.text("url"), events } });
     changed();
     dialog({ title: "The webhook’s secret", verb: "Done" },
@@ -44,7 +45,8 @@ function addWebhook(changed) {
   dialog({ title: "Add a webhook", verb: "Save", submit },
     field("URL", h("input", { name: "url", required: true, placeholder: "https://example.org/hook" })),
     h("p", {}, "Tell it when a crawl becomes:"),
-    states.map((state) => field(state, h("input", { type: "checkbox", name: state, checked: state === "paused" || state === "finished" }))));
+    states.map((state) => field(state, h("input", { type: "checkbox", name: state, checked: state === "paused" || state === "finished" }))),
+    field("Also tell it when a crawl has found changed pages", h("input", { type: "checkbox", name: "page.changed" })));
 }
 
 function deleteWebhook({ id }, changed) {
