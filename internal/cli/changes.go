@@ -106,6 +106,7 @@ func showDiff(w io.Writer, d api.Diff, around int) {
 	row(w, fmt.Sprintf("%s added, %s removed.", plural(d.WordsAdded, "word"), plural(d.WordsRemoved, "word")))
 }
 
+// describeSide leaves out the link. People pass diffs on, and the link may open all of a private collection.
 func describeSide(side *api.DiffSide) string {
 	if side == nil {
 		return "no earlier text"
@@ -114,5 +115,5 @@ func describeSide(side *api.DiffSide) string {
 	if side.Gone {
 		gone = " (the page was gone)"
 	}
-	return strings.TrimSpace(side.Time.Local().Format(time.RFC3339) + gone + " " + side.Link)
+	return side.Time.Local().Format(time.RFC3339) + gone + " " + clip(side.Title, 200)
 }

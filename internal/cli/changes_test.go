@@ -29,8 +29,9 @@ func TestChangesAreListedAndComparedFromTheCommandLine(t *testing.T) {
 	for kind, want := range map[string]string{"gone": `\+0 -\d.*/ferry`, "added": `\+\d -0 +Fair .*/fair`, "changed": `(?s).*/tides.*`} {
 		sh.prints(`^NOTICED.*\n\S+\+09:00 +`+kind+` +`+want+`\n$`, "changes", "news", "--kind", kind, "--since", "1d")
 	}
+	sh.prints(`Keep the links with /.link/ to yourself`, "search", "berth")
 	sh.prints(`There may be more`, "changes", "news", "-n", "1")
-	sh.prints(`^--- \S+ http\S+\n\+\+\+ \S+ http\S+\n@@ \d lines without a change\n  Three.\n- A berth.* costs «ten» pounds.\n\+ A berth.* costs «twelve» pounds.\n  Four.\n1 word added, 1 word removed.\n$`,
+	sh.prints(`^--- \S+ Fees.*\n\+\+\+ \S+ Fees.*\n@@ \d lines without a change\n  Three.\n- A berth.* costs «ten» pounds.\n\+ A berth.* costs «twelve» pounds.\n  Four.\n1 word added, 1 word removed.\n$`,
 		"diff", fees, "--collection", "news")
 	listed, _ := sh.run(0, "changes", "news", "--site", fees)
 	sh.prints(`«twelve»`, "diff", fees, "--collection", "news", "--to", regexp.MustCompile(`\S+\+09:00`).FindString(listed))

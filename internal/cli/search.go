@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -93,6 +94,9 @@ func showHits(w io.Writer, found api.SearchResults) {
 		row(w, fmt.Sprintf("%d of %s; --limit 0 lists all.", len(found.Hits), plural(found.Total, "hit")))
 	} else {
 		row(w, plural(found.Total, "hit")+".")
+	}
+	if slices.ContainsFunc(found.Hits, func(hit api.Hit) bool { return strings.Contains(hit.Link, "/.link/") }) {
+		row(w, "Keep the links with /.link/ to yourself. Until one expires, it opens its whole collection to anyone.")
 	}
 	showUnindexed(w, "Hits", found.UnindexedCrawls, found.IndexingStopped)
 	if found.UnreadPages > 0 {

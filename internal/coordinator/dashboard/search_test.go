@@ -10,6 +10,7 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/api/client"
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
 )
 
@@ -73,11 +74,13 @@ func TestALibrarianSearchesAPrivateCollection(t *testing.T) {
 	b.js(`history.back()`)
 	b.sees("1 to 20 of 25 hits")
 
-	g.Finished(t, localtest.Hasty("http://gazette.test/paint"))
+	stray := g.Finished(t, localtest.Hasty("http://gazette.test/paint"))
 	b.fill("Words", "zebra"+kb.Enter)
 	b.sees("Nothing was found")
 	b.sees("is in no collection; to search it, move it into one")
 	b.look("search-nothing")
+	b.press(stray.ID)
+	b.sees("It finished")
 }
 
 func TestAVisitorSearchesWithoutScripts(t *testing.T) {
@@ -119,4 +122,47 @@ func TestAVisitorSearchesWithoutScripts(t *testing.T) {
 	must(g.Operator.UpdateCollection(t.Context(), "news", api.CollectionPatch{Search: new(api.SearchOff)}))
 	b.do(chromedp.Navigate(home + "/find?q=lead"))
 	b.sees("A part of this collection is not indexed")
+}
+
+func TestAWithheldPageIsFoundAndComparedByItsKeepersAlone(t *testing.T) {
+	needChromium(t)
+	g := localtest.StartGazette(t, api.AccessPublic) // The operator's collection has the same name, and stays empty.
+	g.Operator = must(client.New(client.Config{URLs: []string{g.URL}, Token: g.Tenant(t, "library")}))
+	home := *must(g.Operator.CreateCollection(t.Context(), publicNews())).PublicURL
+	reader := must(g.Operator.CreateToken(t.Context(), api.TokenRequest{Name: "Student", Role: "reader"})).Token
+	for _, sum := range []string{"ten", "twelve"} {
+		g.Write("/members", "For members", "The surplus is "+sum+" pounds.")
+		request := g.Request()
+		request.Headers = map[string]string{"X-Key": "0123456789abcdef"}
+		g.Finished(t, request)
+		localtest.AwaitIndex(t, g.Operator, "news")
+	}
+
+	b := browse(t, g.URL)
+	for _, token := range []string{g.Token, reader} {
+		b.signIn(token)
+		b.press("Search")
+		b.fill("Words", "twelve"+kb.Enter)
+		replay := b.opens("For members")
+		replay.marks("#url", "http://gazette.test/members")
+		replay.press("news")
+		replay.fill("Words in its pages and PDFs ", "surplus"+kb.Enter)
+		replay.marks("h2", "2 hits")
+		replay.close()
+		b.press("news")
+		b.press("See what has changed")
+		b.press("For members")
+		b.marks(".pair del, .pair ins", "ten,twelve")
+		if token == reader {
+			b.offersNo("Ignore this line")
+		}
+		b.press("Sign out")
+	}
+	for page, heading := range map[string]string{"/find?q=surplus": "Search", "/changed": "Changes", "/compare?url=http://gazette.test/members": "Not in this collection"} {
+		b.do(chromedp.Navigate(home + page))
+		b.marks("h1", heading)
+		if text := b.js(`document.body.innerText`); strings.Contains(text, "members") || strings.Contains(text, "pounds") || strings.Contains(text, "not indexed") {
+			t.Errorf("%s tells of a withheld page: %s", page, text)
+		}
+	}
 }

@@ -5,7 +5,7 @@ import { openLink } from "./captures.js";
 import { h, render } from "./dom.js";
 import * as format from "./format.js";
 import { field, form, more, row, select } from "./forms.js";
-import { collectionLink, empty, heading } from "./widgets.js";
+import { collectionLink, crawlLink, empty, heading } from "./widgets.js";
 
 const filters = ["site", "from", "to", "type", "sort"];
 const hitsShown = 20;
@@ -60,8 +60,10 @@ export async function searchPage(main, { me, query, signal }) {
 }
 
 // unindexedNotice says what an answer from the index may lack.
-export const unindexedNotice = (what, { unindexed_crawls, indexing_stopped }) => unindexed_crawls > 0 && h("p", { class: "notice" },
-  `${what} may be missing from ${format.plural(unindexed_crawls, "crawl")} that the index lacks. ${format.capital(indexing_stopped ?? "a crawl is indexed soon after it has ended")}.`);
+export function unindexedNotice(what, { unindexed_crawls, indexing_stopped = "a crawl is indexed soon after it has ended" }) {
+  const why = `${format.capital(indexing_stopped)}.`.split(/(?<=\bcrawl )(\d\w{20})\b/i).map((part, i) => (i % 2 ? crawlLink(part) : part));
+  return unindexed_crawls > 0 && h("p", { class: "notice" }, `${what} may be missing from ${format.plural(unindexed_crawls, "crawl")} that the index lacks. `, why);
+}
 
 function hitList(found, { me, asked, before }) {
   const { hits, total, next, unread_pages } = found;
