@@ -75,7 +75,7 @@ func TestCrawlsStartAndStopWhileTheStoreIsAway(t *testing.T) {
 		}
 		r.users[1].plan = nil
 	}
-	forSeeds(t, seeds(t)/4, arriveInTheOutage, func(r *run, d *dice) {
+	forWholeSeeds(t, seeds(t)/4, arriveInTheOutage, func(r *run, d *dice) {
 		r.sleep(d.between(2*second, 10*second))
 		r.during("the store is away", func() {
 			defer r.impose(pick(d, stallStore, failStore)(everyone))()
@@ -236,6 +236,7 @@ type heads struct {
 	mu          sync.Mutex
 	group       uint64
 	opening     bool
+	births      int                   // of parts, by splits
 	latest      map[string]*wire.Head // by crawl
 	crawls      map[string]bool       // all that there have been
 	submitted   map[string]submission // the crawls that the backup has never had
@@ -304,7 +305,10 @@ func (h *heads) noteHead(id string, e kv.Entry) {
 	h.latest[id], h.crawls[id] = head, true
 	write := headWrite{positionOf(head.Position), before.GetToken()}
 	moved := write.at != positionOf(before.GetPosition())
-	if moved && !h.opening {
+	if moved && !h.opening && before == nil && head.PartitionID().IsPart() {
+		h.tell(id, birth{write.at})
+		h.births++
+	} else if moved && !h.opening {
 		h.tell(id, write)
 	}
 	if (moved || head.Token != before.GetToken()) && !h.opening {

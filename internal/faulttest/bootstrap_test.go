@@ -45,7 +45,7 @@ func steadyCrawl(r *run) {
 
 func TestAHolderGoesOnThroughRestartsAndRestores(t *testing.T) {
 	t.Parallel()
-	forSeeds(t, seeds(t)/2, steadyCrawl, func(r *run, d *dice) {
+	forWholeSeeds(t, seeds(t)/2, steadyCrawl, func(r *run, d *dice) {
 		u := r.users[0]
 		r.during("the coordinators restart, and are restored", func() {
 			r.upkeep.SealBytes, r.upkeep.SealAge = 1<<30, time.Hour // A holder is loaded again if a seal is lost.

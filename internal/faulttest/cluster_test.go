@@ -36,6 +36,7 @@ const (
 
 // A cluster is everything that one seed runs.
 type cluster struct {
+	division
 	browsed browsedPages
 
 	t     *testing.T
@@ -59,7 +60,6 @@ type cluster struct {
 	coordinators, workers []string
 	renderers             []string
 	slots                 int
-	parts                 int // into which every crawl is divided, or zero
 	memoryBytes           int64
 	extentBytes           int64      // zero: as in production
 	nap                   worker.Nap // nil unless a scenario runs short of CPU
@@ -104,9 +104,9 @@ func nodeOf(name string) string { return name[:strings.IndexAny(name, "#:")] }
 
 // newCluster draws a cluster's shape and starts it. Slots are scarce, so that
 // crawls borrow all the time, and so may memory be, so that frontiers spill.
-func newCluster(ctx context.Context, t *testing.T, d *dice, parts int) *cluster {
+func newCluster(ctx context.Context, t *testing.T, d *dice, how division) *cluster {
 	c := &cluster{
-		parts: parts, t: t, ctx: ctx, began: time.Now(), dice: d.split(), dir: t.TempDir(),
+		division: how, t: t, ctx: ctx, began: time.Now(), dice: d.split(), dir: t.TempDir(),
 		net: rpctest.New(), kv: ledgertest.NewCluster(), history: newHistory(),
 		objects:      &objects{Store: storetest.New(), acknowledged: map[string]bool{}},
 		coordinators: []string{"c0", "c1", "c2"}, leaders: []string{"c0"},

@@ -18,7 +18,7 @@ func TestCrawlsLeaveAWorkerWhoseDiskTakesNothing(t *testing.T) {
 		u.spec.Seeds, u.spec.Scope.MaxDepth, u.spec.Limits.MaxPages = []string{s.url(0)}, new(s.pages), nil
 		u.spec.Politeness.Connections, u.spec.Politeness.DelayMS = 1, 500
 	}
-	forSeeds(t, seeds(t)/4, oneSlowCrawl, func(r *run, _ *dice) {
+	forWholeSeeds(t, seeds(t)/4, oneSlowCrawl, func(r *run, _ *dice) {
 		r.sleep(10 * second)
 		dir := filepath.Join(r.dir, r.process(r.holderOf(r.users[0])).id)
 		r.during("a worker's disk takes nothing", func() {

@@ -4,7 +4,9 @@ package faulttest
 
 import (
 	"context"
+	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -16,16 +18,36 @@ import (
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
-func someParts() []int { return []int{3, 2, 5, 1} }
+// A division says how all crawls of a run are divided.
+type division struct {
+	parts  int  // with which each begins, or zero
+	splits bool // partitions are told to split now and then
+}
+
+func wantedDivision() division {
+	parts, _ := strconv.Atoi(os.Getenv("FAIRSHARE_PARTS"))
+	return division{parts, os.Getenv("FAIRSHARE_SPLITS") == "1"}
+}
+
+func someParts() []division { return []division{{parts: 3}, {parts: 2}, {parts: 5}, {parts: 1}} }
+
+// orderSplits adds to the leader's answer, since no holder is ever hot on a simulated clock.
+func (c *cluster) orderSplits(usage *wire.Usage, grants *wire.Grants) {
+	for _, d := range usage.Demands {
+		if c.splits && d.Divisible && wire.PartitionID(d.Crawl).Number() < 5 && c.dice.chance(0.05) {
+			grants.Moves = append(grants.Moves, &wire.Move{Crawl: d.Crawl, Split: true})
+		}
+	}
+}
 
 func TestPromisesHoldForDividedCrawlsThroughAStorm(t *testing.T) {
 	t.Parallel()
-	forSeedsInParts(t, seeds(t)/4, someParts(), nil, (*run).anyStorm)
+	forDividedSeeds(t, seeds(t)/4, someParts(), nil, (*run).anyStorm)
 }
 
 func TestDividedCrawlsLoseNothingShownWhenDisksFailInAStorm(t *testing.T) {
 	t.Parallel()
-	forSeedsInParts(t, seeds(t)/8, someParts(), onlyWatch, (*run).failDisksInAStorm)
+	forDividedSeeds(t, seeds(t)/8, someParts(), onlyWatch, (*run).failDisksInAStorm)
 }
 
 // holders returns the workers that hold a crawl's root, or those that hold its parts.
@@ -58,7 +80,7 @@ func TestMaxPagesIsExactAmidKillsOfPartsRootsAndLeadersAndARestore(t *testing.T)
 			}
 		}
 	}
-	forSeedsInParts(t, seeds(t)/4, someParts(), limitAll, func(r *run, d *dice) {
+	forDividedSeeds(t, seeds(t)/4, someParts(), limitAll, func(r *run, d *dice) {
 		kill := func(ofParts bool) func(*cluster, *dice) {
 			return func(c *cluster, d *dice) {
 				if workers := c.heads.holders(r.users[0].crawlID(), ofParts); len(workers) > 0 {
@@ -89,7 +111,7 @@ func (u *user) saved() int64 {
 
 func TestLosingAPartStopsOnlyThatPart(t *testing.T) {
 	t.Parallel()
-	forSeedsInParts(t, 1, []int{4}, oneSlowGiant, func(r *run, _ *dice) {
+	forDividedSeeds(t, 1, []division{{parts: 4}}, oneSlowGiant, func(r *run, _ *dice) {
 		u := r.users[0]
 		r.sleep(25 * second)
 		root := r.heads.holders(u.crawlID(), false)[0]
@@ -111,7 +133,7 @@ func TestLosingAPartStopsOnlyThatPart(t *testing.T) {
 
 func TestASuspendedDividedCrawlShowsAllThatItsPartsHaveCommitted(t *testing.T) {
 	t.Parallel()
-	forSeedsInParts(t, 1, []int{4}, oneSlowGiant, func(r *run, _ *dice) {
+	forDividedSeeds(t, 1, []division{{parts: 4}}, oneSlowGiant, func(r *run, _ *dice) {
 		u := r.users[0]
 		r.sleep(25 * second)
 		u.change("suspend", (*crawls.Service).SuspendCrawl)

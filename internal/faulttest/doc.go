@@ -10,6 +10,7 @@
 //	go test ./internal/faulttest                                   # a few dozen seeds
 //	FAIRSHARE_SEEDS=1000 go test ./internal/faulttest -timeout 2h  # the full run
 //	FAIRSHARE_PARTS=3 go test ./internal/faulttest                 # with every crawl divided into so many parts
+//	FAIRSHARE_SPLITS=1 go test ./internal/faulttest                # with partitions that split now and then
 //	FAIRSHARE_PLANT=1 go test ./internal/faulttest -run Planted -v -timeout 2h
 //	FAIRSHARE_DAYS=21 go test ./internal/faulttest -run Weeks -v -timeout 2h  # memory
 //

@@ -130,6 +130,10 @@ func (w observedConn) Invoke(ctx context.Context, method string, request, reply 
 			h.mu.Unlock()
 		}
 		return err
+	case *wire.Usage:
+		if err == nil {
+			w.c.orderSplits(request, reply.(*wire.Grants))
+		}
 	case *wire.CommitRequest:
 		w.committed(request, reply.(*wire.CommitReply), call, w.c.process(nodeOf(w.address)).doubted.Load() > call, err)
 	case *wire.RenewRequest:
@@ -250,6 +254,14 @@ type headWrite struct {
 func (e headWrite) apply(s state) []state {
 	s.pinned = cmp.Or(s.pinned, e.tokenBefore)
 	return provided(e.at == s.at, s)
+}
+
+// A birth is the head of a part that a split has made. It begins where its parent is.
+type birth struct{ at position }
+
+func (e birth) apply(s state) []state {
+	s.at = e.at
+	return []state{s}
 }
 
 // A backupStep is the ledger's note that the store holds an earlier headWrite.

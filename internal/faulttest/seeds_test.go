@@ -286,17 +286,21 @@ func forTroubles(t *testing.T, troubles []trouble, test func(*run, *dice, troubl
 // forSeeds runs a scenario. Before any crawl is submitted, adjust may change the
 // sites and the users, unless it is nil.
 func forSeeds(t *testing.T, n int, adjust func(*run), scenario func(*run, *dice)) {
-	parts, _ := strconv.Atoi(os.Getenv("FAIRSHARE_PARTS")) // zero, unless all crawls are to be divided
-	forSeedsInParts(t, n, []int{parts}, adjust, scenario)
+	forDividedSeeds(t, n, []division{wantedDivision()}, adjust, scenario)
 }
 
-// forSeedsInParts divides the crawls of each seed into the next of these numbers of parts.
-func forSeedsInParts(t *testing.T, n int, parts []int, adjust func(*run), scenario func(*run, *dice)) {
+// forWholeSeeds divides no crawl, whatever is wanted. It is for tests of what only a crawl with one holder does.
+func forWholeSeeds(t *testing.T, n int, adjust func(*run), scenario func(*run, *dice)) {
+	forDividedSeeds(t, n, []division{{}}, adjust, scenario)
+}
+
+// forDividedSeeds divides the crawls of each seed in the next of these ways.
+func forDividedSeeds(t *testing.T, n int, ways []division, adjust func(*run), scenario func(*run, *dice)) {
 	first, _ := strconv.Atoi(os.Getenv("FAIRSHARE_FIRST")) // zero, unless new seeds are wanted
 	for seed := first; seed < first+n; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			r := &run{seed: seed, divide: parts[seed%len(parts)]}
+			r := &run{seed: seed, divide: ways[seed%len(ways)]}
 			defer r.report(t)
 			synctest.Test(t, func(t *testing.T) { r.play(t, adjust, scenario) })
 			r.judgeHistory()
@@ -309,7 +313,7 @@ func forSeedsInParts(t *testing.T, n int, parts []int, adjust func(*run), scenar
 type run struct {
 	*cluster
 	seed     int
-	divide   int // see cluster.parts
+	divide   division
 	users    []*user
 	finished chan struct{} // closed when every user is done
 

@@ -77,7 +77,7 @@ func TestACrawlThatRestsGetsAStandby(t *testing.T) {
 		u := r.users[0]
 		u.site.pages, u.site.hosts, u.spec.Politeness.DelayMS = 3, 1, 30_000
 	}
-	forSeeds(t, seeds(t)/4, resting, func(r *run, _ *dice) {
+	forWholeSeeds(t, seeds(t)/4, resting, func(r *run, _ *dice) {
 		r.sleep(25 * second)
 		r.heads.mu.Lock()
 		if head := r.heads.latest[r.users[0].crawlID()]; head.GetStandby() == "" {
@@ -90,7 +90,7 @@ func TestACrawlThatRestsGetsAStandby(t *testing.T) {
 
 func TestACrawlFetchesOnThoughItLosesTwoHoldersWhileTheStoreIsAway(t *testing.T) {
 	t.Parallel()
-	forSeeds(t, seeds(t)/4, oneLargeCrawl, func(r *run, d *dice) {
+	forWholeSeeds(t, seeds(t)/4, oneLargeCrawl, func(r *run, d *dice) {
 		r.awaitSpill(r.users[0])
 		r.during("the store is away, and holders are lost", func() {
 			defer r.impose(storeOutage(d))()
@@ -110,7 +110,7 @@ func TestACrawlFetchesOnThoughItLosesTwoHoldersWhileTheStoreIsAway(t *testing.T)
 
 func TestACrawlFetchesOnThoughItsHolderAndStandbyLoseTheirLeasesWhileTheStoreIsAway(t *testing.T) {
 	t.Parallel()
-	forSeeds(t, seeds(t)/4, oneLargeCrawl, func(r *run, d *dice) {
+	forWholeSeeds(t, seeds(t)/4, oneLargeCrawl, func(r *run, d *dice) {
 		r.awaitSpill(r.users[0])
 		r.during("the store is away, and both are cut from the coordinators", func() {
 			defer r.impose(storeOutage(d))()

@@ -173,7 +173,7 @@ type web struct {
 func newWeb(c *cluster, d *dice) *web {
 	w := &web{c: c, refused: map[string]bool{}, lost: map[string]int{}}
 	for i := range 4 {
-		s := &site{index: i, pages: 20 + d.below(60), hosts: pick(d, 1, 2, 5), latency: pick(d, 20*ms, 150*ms, 600*ms), retryAfter: 3 * second, large: -1, domains: c.parts > 1}
+		s := &site{index: i, pages: 20 + d.below(60), hosts: pick(d, 1, 2, 5), latency: pick(d, 20*ms, 150*ms, 600*ms), retryAfter: 3 * second, large: -1, domains: c.parts > 1 || c.splits}
 		switch i {
 		case 0: // a giant, which can use every slot
 			s.pages, s.hosts, s.latency = 400+d.below(400), pick(d, 6, 24), pick(d, 200*ms, 500*ms)

@@ -126,7 +126,7 @@ func (r *Root) partsHaveStopped(now time.Time) bool {
 	for _, p := range r.parts {
 		if p.status.GetReleased() {
 			released++
-		} else if now.Sub(p.heard) < silentPart {
+		} else if now.Sub(r.heard[p.adopted.Number]) < silentPart {
 			return now.Sub(r.stopping) >= stopGrace
 		}
 	}

@@ -46,7 +46,8 @@ type Settings struct {
 type Root struct {
 	settings Settings
 	opened   time.Time
-	stopping time.Time // since when the crawl is not to run, or zero
+	heard    map[int32]time.Time // when each part last reported, even if it had nothing to adopt
+	stopping time.Time           // since when the crawl is not to run, or zero
 
 	parts    []*part        // by their first buckets
 	spans    []*wire.Span   // adopted, and not yet in a commit
@@ -63,13 +64,12 @@ type part struct {
 
 	status        *wire.PartStatus // at the adopted commit, or nil
 	token, number int64            // of the report that had it
-	heard         time.Time
 	outbox
 }
 
 // Open returns a root as its log has left it.
 func Open(now time.Time, s Settings, position *wire.Position, log []*wire.LogEntry) *Root {
-	r := &Root{opened: now, position: position, archiveBytes: position.GetArchiveBytes()}
+	r := &Root{opened: now, heard: map[int32]time.Time{}, position: position, archiveBytes: position.GetArchiveBytes()}
 	latest := map[int32]*wire.AdoptedPart{}
 	for _, entry := range log {
 		for _, a := range entry.Adopted {
@@ -117,6 +117,7 @@ func numberOf(report *wire.PartReport) int32 { return int32(wire.PartitionID(rep
 
 // Adopt takes a report of the root's epoch, unless the root has had a later one.
 func (r *Root) Adopt(now time.Time, report *wire.PartReport) error {
+	r.heard[numberOf(report)] = now
 	p := r.find(numberOf(report))
 	if report.Position.GetSequence() == 0 || p == nil && r.overlaps(report) || p != nil && !p.precedes(report) {
 		return nil
@@ -138,7 +139,7 @@ func (r *Root) Adopt(now time.Time, report *wire.PartReport) error {
 		r.archiveBytes += report.Position.ArchiveBytes - before.Position.ArchiveBytes
 		r.sortParts()
 	}
-	p.status, p.token, p.number, p.heard = report.Status, report.Token, report.Number, now
+	p.status, p.token, p.number = report.Status, report.Token, report.Number
 	p.outbox.add(report)
 	r.grant(p)
 	return nil
@@ -254,8 +255,8 @@ func (r *Root) Heard(since time.Time) (heard, parts int) {
 	if r.opened.After(since) {
 		return parts, parts
 	}
-	for _, p := range r.parts {
-		if p.heard.After(since) {
+	for _, at := range r.heard {
+		if at.After(since) {
 			heard++
 		}
 	}
