@@ -23,7 +23,7 @@ groups:
   - name: limited
     per_minute: 12
     seed_list: true
-    site: {registry: [moved], hosts: 200, pages: 200, uneven: 1, kb: 2, links: 20, fresh: 3, latency_ms: 200, images: 5}
+    site: {registry: [domains], hosts: 200, pages: 200, uneven: 1, kb: 2, links: 20, fresh: 3, latency_ms: 200, images: 5}
     max_pages: 50..600
     max_slots: 8
   - name: steered
@@ -35,7 +35,7 @@ groups:
   - name: regretted
     per_minute: 4
     seed_list: true
-    site: {registry: [moved], hosts: 200, pages: 200, uneven: 1, kb: 2, links: 20, fresh: 3, latency_ms: 200}
+    site: {registry: [domains], hosts: 200, pages: 200, uneven: 1, kb: 2, links: 20, fresh: 3, latency_ms: 200}
     max_slots: 8
     actions: [{after: 4s, do: cancel}]
   - {name: large, per_minute: 2, site: {pages: 3, kb: 8000}} # Its pages are objects of their own.
