@@ -91,7 +91,7 @@ func (p *chains) releaseChecks(now time.Time) {
 
 // checkAnswered queues a check that is where a page ends up once it has come back.
 func (p *chains) checkAnswered(t *task, result *wire.Result) {
-	if t.isScout || result.Redirect != nil || result.Status >= http.StatusBadRequest {
+	if t.isForerunner || result.Redirect != nil || result.Status >= http.StatusBadRequest {
 		return
 	}
 	for _, r := range p.redirects.held {

@@ -83,7 +83,7 @@ func (p *intake) Restore(_ time.Time, position *wire.Position, log []*wire.LogEn
 func (p *intake) noteCommitted(position *wire.Position) {
 	if !p.isDivided() {
 		p.rereads.Readable(position)
-		p.renders.Readable(position.GetArchiveBytes(), position.GetSaved()+position.GetFailed())
+		p.renders.Readable(position)
 	}
 }
 

@@ -57,3 +57,13 @@ func (e *elsewhere) embedsElsewhere() int64 {
 	_, unsent := e.post.Unsent()
 	return e.others.GetEmbeds() + e.mailedEmbeds + unsent
 }
+
+// unheardOf guesses how much of max_pages the other partitions have taken since the root last heard of them: each as much as this one,
+// which has settled so many URLs. Without that guess, all would spend the same room at once.
+func (e *elsewhere) unheardOf(settled int64) int64 {
+	if !e.isDivided() {
+		return 0
+	}
+	_, unsent := e.post.Unsent()
+	return int64(e.others.GetParts()) * (settled - e.adoptedURLs + e.mailedEmbeds + unsent)
+}

@@ -40,6 +40,7 @@ type bench struct {
 	ending      *wire.Commit
 	unconcluded *wire.Position // the head's, if a change had overtaken the ending
 	p           *Partition
+	assigned    func() *wire.Assignment // unless nil, it takes the place of spec, lists and version
 
 	readAgain int              // pages
 	wentWrong map[string]int64 // the URLs whose records need a retry, and the seeds that led there
@@ -91,10 +92,13 @@ func (b *bench) hoard(tenant string) (release func()) {
 }
 
 func (b *bench) newName() string {
-	return pack.Name(b.names.Add(1), "object")
+	return pack.Name(b.names.Add(1), "object"+strings.TrimPrefix(b.head.Partition, "p"))
 }
 
 func (b *bench) assignment() *wire.Assignment {
+	if b.assigned != nil {
+		return b.assigned()
+	}
 	spec, _ := json.Marshal(b.spec)
 	b.version++
 	return &wire.Assignment{Crawl: "c", Version: b.version, Spec: spec, Run: true, Head: b.head, Lists: b.lists}
@@ -198,7 +202,7 @@ func (b *bench) commit() {
 		b.t.Fatal(err)
 	}
 	if commit.Position != nil {
-		b.head.Position = commit.Position
+		b.head.Position, b.head.SealedBytes = commit.Position, max(b.head.SealedBytes, commit.SealedBytes)
 	}
 	if pending.Ends() {
 		b.ending, b.unconcluded = commit, b.head.Position

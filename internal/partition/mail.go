@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/harborlight/fairshare/internal/partition/reread"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -82,6 +83,10 @@ func (p *division) takeMail(all []*wire.Mail) {
 			if err := p.post.Receive(batch.Parcels); err != nil {
 				p.err = fmt.Errorf("batch %d of part %d: %w: %w", batch.Sequence, mail.From, pack.ErrDamaged, err)
 				return
+			}
+			if slices.ContainsFunc(batch.Parcels, (*wire.Parcel).GetReachedDepth) {
+				p.state.ReachedDepth = true
+				p.rereads.Note(reread.LeftOut{TooDeep: true})
 			}
 			p.state.Cursors[mail.From] = batch.Sequence
 			p.changes.results++

@@ -56,8 +56,9 @@ func (p *budget) linkRoom() int64 {
 	if embeds == 0 {
 		return plenty
 	}
-	left, pages := min(left-int64(len(p.redirects.held))-waiting, math.MaxInt32), max(r.pages, 1)
-	if waiting == 0 { // Held redirects may be waiting for links.
+	unheard := p.unheardOf(p.counts.Saved + p.counts.Failed)
+	left, pages := min(left-int64(len(p.redirects.held))-waiting-unheard, math.MaxInt32), max(r.pages, 1)
+	if waiting+unheard == 0 { // Held redirects may be waiting for links.
 		left = max(left, 1)
 	}
 	room := p.shareOf(left * pages / (pages + 2*embeds))

@@ -58,6 +58,7 @@ type elsewhere struct {
 	settled int64 // URLs of other partitions that the crawl's archive has an outcome for
 
 	adoptedBytes int64 // of its own records, that the crawl's archive has
+	adoptedURLs  int64 // likewise, saved or given up
 	isHeard      bool  // the root has answered this holder
 	mailIsOut    bool  // its committed mail has not all been taken
 	mailedEmbeds int64 // in that mail

@@ -29,24 +29,24 @@ const (
 
 // A heldRedirect is a response that is not saved yet. Its item stays taken from the frontier.
 type heldRedirect struct {
-	item     frontier.Item
-	result   *wire.Result
-	key      uint64 // the digest of its URL
-	awaits   uint64 // that of its target, or a task's checkKey
-	bytes    int
-	unlikely bool // to come back: browsers may remember it, and no cookie has been set
-	stands   bool // a repeated request has shown that it is no refusal
-	broken   bool // its target is a check, so if it is saved it will not replay
-	hasScout bool // see scouts.go
+	item          frontier.Item
+	result        *wire.Result
+	key           uint64 // the digest of its URL
+	awaits        uint64 // that of its target, or a task's checkKey
+	bytes         int
+	unlikely      bool // to come back: browsers may remember it, and no cookie has been set
+	stands        bool // a repeated request has shown that it is no refusal
+	broken        bool // its target is a check, so if it is saved it will not replay
+	hasForerunner bool // see forerunners.go
 }
 
 // A target is a URL that held redirects wait for.
 type target struct {
-	since     time.Time
-	unsure    bool // whether it is new, until a large frontier has sieved it
-	inherited bool // from an earlier holder, whose redirect has not come again yet
-	linked    bool // a link leads to it too
-	isScout   bool
+	since        time.Time
+	unsure       bool // whether it is new, until a large frontier has sieved it
+	inherited    bool // from an earlier holder, whose redirect has not come again yet
+	linked       bool // a link leads to it too
+	isForerunner bool
 }
 
 // redirects are those that a crawl holds. The zero value is empty.
@@ -59,7 +59,7 @@ type redirects struct {
 	last    []frontier.Item // checks that are linked as pages, and wait until no other page can need them
 
 	begun   map[uint64]bool // the digests of the URLs without an outcome at which a chain has begun
-	scouted map[uint64]bool // the digests of targets in other partitions from which no chain has come back
+	forerun map[uint64]bool // the digests of targets in other partitions from which no chain has come back
 
 	knownChecks
 	heldByPlace
@@ -80,7 +80,7 @@ type knownChecks struct {
 }
 
 func (s *redirects) size() int {
-	return s.bytes + 512*s.items() + 64*(len(s.awaited)+len(s.begun)) + 32*(len(s.checks)+len(s.scouted))
+	return s.bytes + 512*s.items() + 64*(len(s.awaited)+len(s.begun)) + 32*(len(s.checks)+len(s.forerun))
 }
 
 // items counts those that are taken from the frontier, and are no tasks.

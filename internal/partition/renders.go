@@ -67,6 +67,7 @@ func (p *renderedCrawl) Spec() *crawl.Spec { return &p.spec }
 func (p *renderedCrawl) Progress() rendering.Progress {
 	return rendering.Progress{
 		Settled:   p.counts.Saved + p.counts.Failed + p.settled,
+		Elsewhere: p.settled,
 		Exhausted: p.frontier.Stats().Exhausted && !p.others.GetFetching() && !p.hasMailOut(),
 		Stopping:  !p.stopBy.IsZero(),
 		InOutage:  p.budget.inOutage(),

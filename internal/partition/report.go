@@ -46,10 +46,9 @@ func (p *division) report(now time.Time) *wire.PartReport {
 
 func (p *division) status(now time.Time) *wire.PartStatus {
 	stats, q := p.frontier.Stats(), p.queue
-	// Others take it that the archive has all that a partition without work will bring.
-	isArchived := p.counts.Saved+p.counts.Failed == p.answer.GetAdoptedSettled()
 	unsentBytes, unsentEmbeds := p.post.Unsent()
-	mayGoOn := !isArchived || unsentBytes > 0 || !p.frontier.AllReported()
+	// Others take it that the archive has all that a partition without work will bring.
+	mayGoOn := !p.isAdopted() || unsentBytes > 0 || !p.frontier.AllReported()
 	s := &wire.PartStatus{
 		Version: p.version, Conclusion: p.carryover.conclude(), Granted: p.grant.pages,
 		Fetching: mayGoOn || !stats.Exhausted,
@@ -65,6 +64,9 @@ func (p *division) status(now time.Time) *wire.PartStatus {
 	return s
 }
 
+// isAdopted reports whether the crawl's archive has every URL that the partition has settled.
+func (p *division) isAdopted() bool { return p.counts.Saved+p.counts.Failed == p.adoptedURLs }
+
 // isDone reports whether the root may finish the crawl at the partition's last commit. It asks for one more commit if only that is lacking.
 func (p *division) isDone(stats frontier.Stats) (done bool, reason string) {
 	ending, reason := p.departure.ending()
@@ -76,8 +78,8 @@ func (p *division) isDone(stats frontier.Stats) (done bool, reason string) {
 	if !isOnItsWay && (p.chains.discovered(stats.Discovered) != p.committed.GetDiscovered() || !slices.EqualFunc(p.carryover.unfinished(), p.committed.GetUnfinished(), sameCount)) {
 		p.changes.results++
 	}
-	// At max_pages, the rest of a long list is not worth waiting for.
-	if p.departure.hasResults() || !stats.Unread && (stats.Dirty || isOnItsWay) {
+	onlyReadsSeeds := stats.Unread && p.isAdopted() // At max_pages, the rest of a long list is not worth waiting for.
+	if p.departure.hasResults() || p.rereads.Changed() || !onlyReadsSeeds && (stats.Dirty || isOnItsWay) {
 		p.cfg.RequestCommit()
 		return false, ""
 	}
@@ -88,10 +90,11 @@ func (p *division) isDone(stats frontier.Stats) (done bool, reason string) {
 func (p *division) hear(a *wire.PartAnswer) {
 	before := p.answer
 	p.answer = &wire.PartAnswer{
-		AdoptedSequence: max(a.AdoptedSequence, before.GetAdoptedSequence()), AdoptedSettled: max(a.AdoptedSettled, before.GetAdoptedSettled()),
-		ArchiveBytes: max(a.ArchiveBytes, before.GetArchiveBytes()), MailHeld: a.MailHeld,
+		AdoptedSequence: max(a.AdoptedSequence, before.GetAdoptedSequence()),
+		ArchiveBytes:    max(a.ArchiveBytes, before.GetArchiveBytes()), MailHeld: a.MailHeld,
 	}
 	p.adoptedBytes, p.settled = max(p.adoptedBytes, a.AdoptedBytes), max(p.settled, a.Settled-a.AdoptedSettled)
+	p.adoptedURLs = max(p.adoptedURLs, a.AdoptedSettled)
 	p.spans = slices.DeleteFunc(p.spans, func(s *wire.Span) bool { return s.Start < p.adoptedBytes })
 	p.mailbox.confirm(a.ConfirmedBatch)
 	p.noteUnconfirmed()
@@ -116,9 +119,9 @@ func (p *division) follow(now time.Time, a *wire.PartAnswer) {
 		p.cfg.RequestCommit() // Its senders may be waiting for nothing else.
 	}
 
-	readable := &wire.Position{Sequence: p.answer.AdoptedSequence, ArchiveBytes: p.answer.ArchiveBytes, Saved: p.answer.AdoptedSettled}
+	readable := &wire.Position{Sequence: p.answer.AdoptedSequence, ArchiveBytes: p.answer.ArchiveBytes, Saved: p.adoptedURLs}
 	p.rereads.Readable(readable)
-	p.renders.Readable(readable.ArchiveBytes, readable.Saved+p.settled)
+	p.renders.Readable(readable)
 }
 
 // open must be called before Restore, if the crawl is divided. The spans are those that the log has.
@@ -155,7 +158,11 @@ func (p *division) Take(c *PendingCommit) {
 	if !p.isDivided() {
 		return
 	}
-	if parcels := c.frontier.Parcels; len(parcels) > 0 {
+	parcels := c.frontier.Parcels
+	if p.rereads.ReachedDepth() && !p.state.ReachedDepth {
+		p.state.ReachedDepth, parcels = true, append(parcels, &wire.Parcel{Bucket: frontier.EveryBucket, ReachedDepth: true})
+	}
+	if len(parcels) > 0 {
 		batch := &wire.Batch{Sequence: p.committed.GetSequence() + 1, Parcels: parcels}
 		_, embeds := measure(batch)
 		p.queue.reserve.taken += embeds

@@ -24,18 +24,24 @@ const (
 
 // A lookup is the search for one origin's rules, through any redirects.
 type lookup struct {
-	origin    string
-	page      crawl.Entry // for whose sake it began
-	waiting   *task       // that page, until it has failed
-	host      *host       // blocked meanwhile
-	probe     bool        // it began while the host was in trouble
-	redirects int
-	cookies   bool // one of its requests has had some
+	origin       string
+	page         crawl.Entry // for whose sake it began
+	waiting      *task       // that page, until it has failed
+	host         *host       // blocked meanwhile
+	probe        bool        // it began while the host was in trouble
+	isForerunner bool        // its page is one, so the crawl may never come to explore the site
+	redirects    int
+	cookies      bool // one of its requests has had some
 }
 
 // wantsSitemaps reports whether the lookup is for a site that the crawl explores. It is not, if
 // the crawl came there for an embed. A nil lookup wants none.
-func (l *lookup) wantsSitemaps() bool { return l != nil && l.page.WantsSitemaps() }
+func (l *lookup) wantsSitemaps() bool { return l != nil && !l.isForerunner && l.page.WantsSitemaps() }
+
+// isServedBy reports whether some rules, which may be nil, are all that a task needs of its robots.txt.
+func (t *task) isServedBy(e *robotstxt.Entry) bool {
+	return e.Serves(t.item.Entry) || e != nil && t.isForerunner
+}
 
 func (p *permits) obeysRobots() bool { return p.spec.Politeness.ReadsRobots() }
 
@@ -69,7 +75,7 @@ func (p *permits) checkRobots(now time.Time, t *task) verdict {
 	if e != nil {
 		p.obeyDelay(now, t.host, e) // also from rules that have expired, so that the next ones can lower it
 	}
-	if !e.Serves(t.item.Entry) || now.After(e.Expires) {
+	if !t.isServedBy(e) || now.After(e.Expires) {
 		e = p.othersRobots(now, t)
 	}
 	if e == nil {
@@ -116,7 +122,7 @@ func (p *permits) obeyDelay(now time.Time, h *host, e *robotstxt.Entry) {
 // beginLookup begins a lookup for the origin of a page. The host's pages wait for it.
 func (p *permits) beginLookup(now time.Time, t *task) {
 	h := t.host
-	l := &lookup{origin: weburl.Origin(t.item.URL), page: t.item.Entry, waiting: t, host: h, probe: h.trouble.InTrouble()}
+	l := &lookup{origin: weburl.Origin(t.item.URL), page: t.item.Entry, waiting: t, host: h, probe: h.trouble.InTrouble(), isForerunner: t.isForerunner}
 	h.blocked, h.blockedBy = true, t
 	h.sought = l.origin
 	p.queueLookup(now, l, l.origin+robotsPath)
@@ -205,13 +211,9 @@ func (p *permits) lookupAnswered(now time.Time, t *task, result *wire.Result) {
 		return
 	}
 	p.triage.robotsServed(now, l)
-	if len(result.Links) > 0 {
-		from := l.page
-		from.URL = t.item.URL
-		p.intake.addLinks(from, result.Links)
+	if !l.isForerunner {
+		p.followSitemaps(t, result)
 	}
-	p.frontier.NoteFetched(l.page, l.origin+robotsPath)
-	p.rereads.Saved(crawl.Entry{URL: l.origin + robotsPath}, result.Task, p.intake.leftOut(l.page, result.Skips))
 	e := &robotstxt.Entry{Origin: l.origin, Rules: rules, Expires: now.Add(robotsLifetime), Why: crawl.FailRobots}
 	e.ForEmbeds = !l.wantsSitemaps() && result.Status < http.StatusMultipleChoices
 	if p.speaksForOthers(l, result.Status) {
@@ -219,6 +221,18 @@ func (p *permits) lookupAnswered(now time.Time, t *task, result *wire.Result) {
 	}
 	p.finishLookup(now, t, e)
 	p.robots.Log(e)
+}
+
+// followSitemaps takes the links of a robots.txt, as those of the page for whose sake it was read.
+func (p *permits) followSitemaps(t *task, result *wire.Result) {
+	l := t.lookup
+	if len(result.Links) > 0 {
+		from := l.page
+		from.URL = t.item.URL
+		p.intake.addLinks(from, result.Links)
+	}
+	p.frontier.NoteFetched(l.page, l.origin+robotsPath)
+	p.rereads.Saved(crawl.Entry{URL: l.origin + robotsPath}, result.Task, p.intake.leftOut(l.page, result.Skips))
 }
 
 // abandonLookup ends a lookup that could not reach the file. The rules that were
@@ -242,7 +256,7 @@ func (p *permits) finishLookup(now time.Time, t *task, e *robotstxt.Entry) {
 		if t.allowed || weburl.Origin(t.item.URL) != e.Origin {
 			return false
 		}
-		return p.robotsBind(t.item.Entry) && e.Serves(t.item.Entry) && p.checkRobots(now, t) == givenUp
+		return p.robotsBind(t.item.Entry) && t.isServedBy(e) && p.checkRobots(now, t) == givenUp
 	})
 	p.hosts.hostChanged(now, h)
 }

@@ -34,6 +34,7 @@ type PartState struct {
 	Number        int32 `protobuf:"varint,260,opt,name=number,proto3" json:"number,omitempty"`
 	FirstBucket   int32 `protobuf:"varint,261,opt,name=first_bucket,json=firstBucket,proto3" json:"first_bucket,omitempty"`
 	EndBucket     int32 `protobuf:"varint,262,opt,name=end_bucket,json=endBucket,proto3" json:"end_bucket,omitempty"`
+	ReachedDepth  bool  `protobuf:"varint,20,opt,name=reached_depth,json=reachedDepth,proto3" json:"reached_depth,omitempty"` // it has sent or taken a Parcel that says so
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -124,6 +125,13 @@ func (x *PartState) GetEndBucket() int32 {
 	return 0
 }
 
+func (x *PartState) GetReachedDepth() bool {
+	if x != nil {
+		return x.ReachedDepth
+	}
+	return false
+}
+
 // A Batch is the mail that one commit of a part has for other parts.
 type Batch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -183,7 +191,8 @@ type Parcel struct {
 	Bucket        int32                  `protobuf:"zigzag32,1,opt,name=bucket,proto3" json:"bucket,omitempty"` // negative if it is for every other part
 	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
 	Links         int64                  `protobuf:"varint,3,opt,name=links,proto3" json:"links,omitempty"`
-	Embeds        int64                  `protobuf:"varint,4,opt,name=embeds,proto3" json:"embeds,omitempty"` // among those
+	Embeds        int64                  `protobuf:"varint,4,opt,name=embeds,proto3" json:"embeds,omitempty"`                                 // among those
+	ReachedDepth  bool                   `protobuf:"varint,5,opt,name=reached_depth,json=reachedDepth,proto3" json:"reached_depth,omitempty"` // in place of data: some page lies at max_depth, so every part must mind shorter ways
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,12 +255,19 @@ func (x *Parcel) GetEmbeds() int64 {
 	return 0
 }
 
+func (x *Parcel) GetReachedDepth() bool {
+	if x != nil {
+		return x.ReachedDepth
+	}
+	return false
+}
+
 var File_part_proto protoreflect.FileDescriptor
 
 const file_part_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"part.proto\x12\tfairshare\"\xe4\x02\n" +
+	"part.proto\x12\tfairshare\"\x89\x03\n" +
 	"\tPartState\x12;\n" +
 	"\acursors\x18\x01 \x03(\v2!.fairshare.PartState.CursorsEntryR\acursors\x12\x1d\n" +
 	"\n" +
@@ -262,18 +278,20 @@ const file_part_proto_rawDesc = "" +
 	"\x06number\x18\x84\x02 \x01(\x05R\x06number\x12\"\n" +
 	"\ffirst_bucket\x18\x85\x02 \x01(\x05R\vfirstBucket\x12\x1e\n" +
 	"\n" +
-	"end_bucket\x18\x86\x02 \x01(\x05R\tendBucket\x1a:\n" +
+	"end_bucket\x18\x86\x02 \x01(\x05R\tendBucket\x12#\n" +
+	"\rreached_depth\x18\x14 \x01(\bR\freachedDepth\x1a:\n" +
 	"\fCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"P\n" +
 	"\x05Batch\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12+\n" +
-	"\aparcels\x18\x02 \x03(\v2\x11.fairshare.ParcelR\aparcels\"b\n" +
+	"\aparcels\x18\x02 \x03(\v2\x11.fairshare.ParcelR\aparcels\"\x87\x01\n" +
 	"\x06Parcel\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\x11R\x06bucket\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x14\n" +
 	"\x05links\x18\x03 \x01(\x03R\x05links\x12\x16\n" +
-	"\x06embeds\x18\x04 \x01(\x03R\x06embedsB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
+	"\x06embeds\x18\x04 \x01(\x03R\x06embeds\x12#\n" +
+	"\rreached_depth\x18\x05 \x01(\bR\freachedDepthB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
 
 var (
 	file_part_proto_rawDescOnce sync.Once

@@ -95,7 +95,7 @@ func (f *Frontier) Widen(url string) {
 		}
 		if part := f.cfg.Part; part != nil {
 			bucket := f.hasher.bucketOfKey(key.URL)
-			if bucket == everyBucket || !part.has(bucket) {
+			if bucket == EveryBucket || !part.has(bucket) {
 				f.outbox.add(bucket, scopeKey, &key, nil, 1, 0)
 			}
 			if !part.has(bucket) {

@@ -18,8 +18,8 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// everyBucket is that of a key of the scope which covers hosts of several registered domains.
-const everyBucket = -1
+// EveryBucket is that of a parcel for all parts, such as a key of the scope which covers hosts of several registered domains.
+const EveryBucket = -1
 
 // A Part says which buckets a frontier has. All parts of a crawl have the same secret.
 type Part struct {
@@ -29,7 +29,7 @@ type Part struct {
 
 // has is true of every bucket if there is no part.
 func (p *Part) has(bucket int) bool {
-	return p == nil || bucket == everyBucket || p.First <= bucket && bucket < p.End
+	return p == nil || bucket == EveryBucket || p.First <= bucket && bucket < p.End
 }
 
 func (h *hasher) bucketOf(url []byte) int {
@@ -43,7 +43,7 @@ func (h *hasher) bucketOfKey(seedKey string) int {
 		seedKey = "http://" + seedKey + "/"
 	}
 	if suffixes.HasDomainsUnder(weburl.HostBytes([]byte(seedKey))) {
-		return everyBucket
+		return EveryBucket
 	}
 	return h.bucketOf([]byte(seedKey))
 }
@@ -118,13 +118,13 @@ func (o *outbox) take() (parcels []*wire.Parcel) {
 
 // keepingWaysOut returns a page's links. They lose the marks of crawl.AsOnlyWaysOut unless one sieve will see all of those, in their order.
 func (h *hasher) keepingWaysOut(part *Part, links crawl.Links) crawl.Links {
-	first, allOwn, inOneBucket := everyBucket, true, true
+	first, allOwn, inOneBucket := EveryBucket, true, true
 	for l := range links.Each() {
 		if l.Details.Get(crawl.WayOut) == "" {
 			continue
 		}
 		bucket := h.bucketOf(l.URL)
-		if first == everyBucket {
+		if first == EveryBucket {
 			first = bucket
 		}
 		allOwn, inOneBucket = allOwn && part.has(bucket), inOneBucket && bucket == first

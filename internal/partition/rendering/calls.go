@@ -22,9 +22,10 @@ type openPage struct {
 	notBefore   time.Time
 	behindLinks bool // what it waits for may come only after links, so those must not wait for it
 
-	job     *wire.RenderJob // the next. It is sent once so many settled URLs are committed:
-	needs   int64
-	running bool
+	job       *wire.RenderJob // the next. It was made when the crawl had settled so many URLs,
+	needs     int64
+	needsHere int64 // and is sent once the archive has so many of the partition's own
+	running   bool
 
 	alive chan bool // nil unless it waits in a browser, and has no further job yet. See Rendered
 
@@ -113,9 +114,10 @@ func (q *Queue) prepareJob(now time.Time, o *openPage) bool {
 		o.job.Page, o.job.Awaited = o.RenderPage, awaited
 		servers, getsAds := q.crawl.AdsOf(o.RenderPage)
 		o.job.AdServers, o.job.WithoutAds, o.job.Lessons = servers, !getsAds, q.lessons.All()
-		o.needs, o.notBefore = q.crawl.Progress().Settled, now
+		progress := q.crawl.Progress()
+		o.needs, o.needsHere, o.notBefore = progress.Settled, progress.Settled-progress.Elsewhere, now
 	}
-	uncommitted := q.readableURLs < o.needs
+	uncommitted := q.readableURLs < o.needsHere
 	if uncommitted {
 		q.crawl.AwaitCommit()
 	}

@@ -65,6 +65,7 @@ type Crawl interface {
 // Progress is how far a crawl has come, uncommitted work included.
 type Progress struct {
 	Settled   int64 // URLs that are saved or have failed
+	Elsewhere int64 // those among them that other partitions have settled. The archive has them all
 	Exhausted bool  // nothing is left to fetch
 	Stopping  bool  // the partition is about to leave its holder
 	InOutage  bool  // the cluster lacks something else than renderers

@@ -82,8 +82,10 @@ func (q *Queue) BeginCommit(checkpoint bool, newName func() string) *Commit {
 	return c
 }
 
-// Readable says how long the archive is that renderers can read by now, and how many of Progress.Settled it has.
-func (q *Queue) Readable(bytes, settled int64) { q.readableBytes, q.readableURLs = bytes, settled }
+// Readable says how long the archive is that renderers can read by now, and how many of the partition's own settled URLs it has.
+func (q *Queue) Readable(at *wire.Position) {
+	q.readableBytes, q.readableURLs = at.GetArchiveBytes(), at.GetSaved()+at.GetFailed()
+}
 
 // Committed tells the queue of an accepted commit. It reports whether Review is due.
 func (q *Queue) Committed(c *Commit) (due bool) {

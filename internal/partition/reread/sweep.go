@@ -95,6 +95,9 @@ func (q *Queue) Note(left LeftOut) {
 	raise(&s.LeftByScripts, left.ByScripts && left.Any())
 }
 
+// ReachedDepth reports whether max_depth may have left something out.
+func (q *Queue) ReachedDepth() bool { return q.sweep.ReachedDepth }
+
 // LeftByScripts reports whether rendering a page again under a wider scope may find more.
 func (q *Queue) LeftByScripts() bool { return q.sweep.LeftByScripts }
 

@@ -226,6 +226,15 @@ func (r *Root) Answer(report *wire.PartReport) *wire.PartAnswer {
 	return answer
 }
 
+func embedsLeft(at *wire.Position) int64 {
+	for _, w := range at.Unfinished {
+		if w.Code == string(crawl.WarnEmbedsLeft) {
+			return w.Count
+		}
+	}
+	return 0
+}
+
 func (r *Root) totalsBeside(asker *part) *wire.Totals {
 	embeds, underWay := r.mailUnderWay()
 	unsure := underWay || !r.covers(adopted)
@@ -238,7 +247,7 @@ func (r *Root) totalsBeside(asker *part) *wire.Totals {
 		t.Saved, t.Failed = t.Saved+at.Saved, t.Failed+at.Failed
 		t.LinkedFiles, t.Tiles = t.LinkedFiles+at.LinkedFiles, t.Tiles+at.Tiles
 		if s == nil {
-			s = &wire.PartStatus{Fetching: true, Working: true, Own: true, Pending: pending(at)}
+			s = &wire.PartStatus{Fetching: true, Working: true, Own: true, Pending: pending(at), Embeds: embedsLeft(at)}
 		}
 		t.Pending, t.Embeds = t.Pending+s.Pending, t.Embeds+s.Embeds
 		t.Fetching, t.Working, t.Own = t.Fetching || s.Fetching, t.Working || s.Working, t.Own || s.Own
