@@ -16,6 +16,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/web/fetch"
 )
 
@@ -215,6 +216,33 @@ func TestAnEventWaitsForTheIndexAndCountsNothingHidden(t *testing.T) {
 		n.wantChanges("", "changed o0/a +1 -1", "changed o0/b +1 -1")
 		time.Sleep(5 * time.Minute)
 		if all := slices.Collect(maps.Values(received())); len(all) != 1 || all[0].Data.ID != runs[3] || all[0].Data.Pages != 2 {
+			t.Errorf("%+v", all)
+		}
+	})
+}
+
+func TestAnImportsChangesLieAtTheTimesOfItsCaptures(t *testing.T) {
+	t.Parallel()
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		received := n.receiveEvents(newDice(0))
+		n.call("POST /v1/webhooks", `{"url": "http://changes.test/", "events": ["page.changed"]}`, nil)
+		n.watchNews(`{"within": "main"}`)
+		var file string
+		for i, text := range []string{"one", "one", "two"} {
+			block := fmt.Sprintf("HTTP/1.1 200 OK\r\nContent-Type: text/html\r\n\r\n<main>%s</main>%d", text, i)
+			file += fmt.Sprintf("WARC/1.1\r\nWARC-Type: response\r\nWARC-Target-URI: http://old.test/\r\nWARC-Date: %d-01-02T03:04:05Z\r\nContent-Length: %d\r\n\r\n%s\r\n\r\n", 1996+i, len(block), block)
+		}
+		var c api.Crawl
+		n.call("POST /v1/imports?collection=news", file, &c)
+		n.awaitImport(&c, crawl.Finished)
+		if list := n.wantChanges("since=1998", "changed old.test/ +1 -1"); len(list) == 1 && list[0].Before.Year() != 1997 {
+			t.Errorf("%+v", list)
+		}
+		if got := n.marked("/v1/collections/news/diff?url=http://old.test&from=1996&to=1997"); got != "" {
+			t.Errorf("the first two years differ in %s", got)
+		}
+		time.Sleep(time.Minute)
+		if all := slices.Collect(maps.Values(received())); len(all) != 1 || all[0].Data.Pages != 1 {
 			t.Errorf("%+v", all)
 		}
 	})

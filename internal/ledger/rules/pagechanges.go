@@ -16,6 +16,20 @@ import (
 // PageChanged is the name of the event. A webhook gets it only if it names it.
 const PageChanged = "page.changed"
 
+func (s *Webhooks) setUncounted(id string, event *wire.Event) {
+	if old := s.uncounted[id]; old != nil {
+		s.toCount.edit(old.Tenant, id, (*sortedSet).remove)
+	}
+	if setOrDelete(s.uncounted, id, event); event != nil {
+		s.toCount.edit(event.Tenant, id, (*sortedSet).add)
+	}
+}
+
+// IsAwaited reports whether one of an event's webhooks still exists.
+func (s *Webhooks) IsAwaited(event *wire.Event) bool {
+	return slices.ContainsFunc(event.Waiting, func(id string) bool { return s.byID[id].Webhook != nil })
+}
+
 // putUncounted takes the event of a crawl's new state.
 func (s *Webhooks) putUncounted(t *Tx, state *wire.Event, collection string) {
 	if !crawl.State(state.State).Ended() || collection == "" {
@@ -46,8 +60,7 @@ func (s *Webhooks) NoteCount(t *Tx, uncounted *wire.Event, pages int64) {
 	t.delete(keyUncounted + uncounted.Crawl)
 	event := proto.CloneOf(uncounted)
 	event.At, event.Pages, event.Collection = max(event.At, t.env.Now.UnixNano()), pages, s.collections.record(event.CollectionId).GetName()
-	event.Waiting = slices.DeleteFunc(event.Waiting, func(id string) bool { return s.byID[id].Webhook == nil })
-	if pages > 0 && event.Collection != "" && len(event.Waiting) > 0 {
+	if pages > 0 && event.Collection != "" && s.IsAwaited(event) {
 		t.put(keyEvent+eventName(event), event)
 	}
 }

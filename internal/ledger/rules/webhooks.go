@@ -29,6 +29,7 @@ type Webhooks struct {
 	backlog   sortedSets[string]         // the first event of each batch, by webhook
 	batches   map[string]*wire.EventBatch
 	uncounted map[string]*wire.Event // by crawl: see pagechanges.go
+	toCount   sortedSets[string]     // those crawls, by tenant
 
 	// What it needs.
 	footprints *footprints
@@ -57,6 +58,7 @@ func (s *Webhooks) init(all *State) {
 		backlog:   sortedSets[string]{},
 		batches:   map[string]*wire.EventBatch{},
 		uncounted: map[string]*wire.Event{},
+		toCount:   sortedSets[string]{},
 
 		footprints: all.footprints, requests: all.Requests, accounts: all.Accounts, crawls: all.Crawls, collections: all.Collections, queue: all.Queue,
 	}
@@ -91,7 +93,7 @@ var webhookKinds = []kind{
 	},
 	{
 		prefix: keyUncounted, value: message[wire.Event],
-		apply: func(s *State, c *change) { setOrDelete(s.Webhooks.uncounted, c.name, as[wire.Event](c)) },
+		apply: func(s *State, c *change) { s.Webhooks.setUncounted(c.name, as[wire.Event](c)) },
 	},
 }
 
@@ -172,7 +174,7 @@ func (s *Webhooks) waitsForWebhooks(tenant string) bool {
 // checkEvents refuses a tenant whose webhooks are too far behind, or whose events take more than its part of a ledger
 // that is filling up. Writes in flight may pass the bound by a little.
 func (s *Webhooks) checkEvents(tenant string) error {
-	if n := len(s.owed[tenant]); n > maxEvents || s.footprints.exceedsPart(int64(n)*bytesPerEvent) {
+	if n := len(s.owed[tenant]) + len(s.toCount[tenant]); n > maxEvents || s.footprints.exceedsPart(int64(n)*bytesPerEvent) {
 		return fmt.Errorf("%w: %d events wait for the tenant's webhooks, and the ledger has no room for more; "+
 			"mend the receiver of each webhook that has many pending, or delete that webhook", ErrRefused, n)
 	}

@@ -96,7 +96,7 @@ func (s *Service) step(ctx context.Context, term *ledger.Term, c *count, log *sl
 // countSome leaves the cursor empty once the count is complete. A crawl that has left its collection has changed nothing.
 func (s *Service) countSome(ctx context.Context, c *count) error {
 	index, err := ledger.Ask2(s.cfg.Ledger, (*rules.Collections).Index, c.CollectionId)
-	if err != nil {
+	if err != nil || !ledger.Ask(s.cfg.Ledger, (*rules.Webhooks).IsAwaited, c.Event) {
 		c.pages, c.cursor = 0, ""
 		return nil
 	}
