@@ -48,7 +48,7 @@ func TestACrawlThatIsCancelledWhileNoWorkerLivesHasItsLinksCountedLater(t *testi
 			}
 		}
 	}
-	forSeeds(t, seeds(t)/2, countsLate, func(r *run, d *dice) {
+	forWholeSeeds(t, seeds(t)/2, countsLate, func(r *run, d *dice) {
 		u := r.users[0]
 		r.sleep(d.between(10*second, 12*second))
 		r.during("all workers are lost", func() {

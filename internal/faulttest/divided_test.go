@@ -157,3 +157,24 @@ func TestASuspendedDividedCrawlShowsAllThatItsPartsHaveCommitted(t *testing.T) {
 		r.awaitCrawls()
 	})
 }
+
+func TestACancelledDividedCrawlHasCountedTheLinksInItsMail(t *testing.T) {
+	t.Parallel()
+	countLinks := func(r *run) {
+		oneSlowGiant(r)
+		u := r.users[0]
+		u.judgeMore = func(final api.Crawl, saved, _ map[string]bool) {
+			if named := u.site.namedBy(saved); final.State != crawl.Cancelled || final.Progress.Discovered != named {
+				r.breach("it is %s, and has discovered %d of %d URLs", final.State, final.Progress.Discovered, named)
+			}
+		}
+	}
+	forDividedSeeds(t, seeds(t)/4, someParts(), countLinks, func(r *run, d *dice) {
+		r.sleep(d.between(12*second, 20*second))
+		began := r.now()
+		if r.users[0].cancel(); r.now()-began > 4*second {
+			r.breach("the cancel took %v", r.now()-began)
+		}
+		r.awaitCrawls()
+	})
+}

@@ -86,7 +86,7 @@ func (p *Partition) connect() {
 		common:  &p.common,
 		changes: &p.commitLog.changes, closed: &p.departure.closed, commits: &p.departure.commits, handOver: &p.departure.handOver,
 		limits: &p.budget.limits, queue: &p.hosts.queue, redirects: &p.chains.redirects, renders: p.intake.renders,
-		rereads: p.intake.rereads, reserved: &p.lender.reserved,
+		rereads: p.intake.rereads, reserved: &p.lender.reserved, stopBy: &p.departure.stopBy,
 		carryover: &p.carryover, chains: &p.chains, departure: &p.departure,
 	}
 	p.departure.departureNeeds = departureNeeds{

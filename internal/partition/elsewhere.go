@@ -3,8 +3,11 @@ package partition
 // This file answers the questions that are about the whole crawl, although the partition may have only some of its buckets.
 
 import (
+	"time"
+
 	"github.com/harborlight/fairshare/internal/partition/frontier"
 	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/timing"
 )
 
 // newElsewhere takes the other partitions for busy, until the root has said otherwise.
@@ -12,7 +15,7 @@ func newElsewhere(a *wire.Assignment) elsewhere {
 	if a.Head.Buckets == nil {
 		return elsewhere{}
 	}
-	return elsewhere{buckets: a.Head.Buckets, others: &wire.Totals{Parts: int32(max(len(a.Parts)-1, 0)), Fetching: true, Working: true, Own: true}}
+	return elsewhere{buckets: a.Head.Buckets, others: &wire.Totals{Parts: int32(max(len(a.Parts)-1, 0)), Fetching: true, Working: true, Own: true, Sending: true}}
 }
 
 func (e *elsewhere) isDivided() bool { return e.buckets != nil }
@@ -48,6 +51,11 @@ func (e *elsewhere) hasMailOut() bool {
 
 // othersWork reports whether another partition has a host that is not overdue, or is about to.
 func (e *elsewhere) othersWork() bool { return e.others.GetWorking() || e.hasMailOut() }
+
+// awaitsMail reports whether a partition that is to stop should stay, so that the links of the others' last pages are counted.
+func (e *elsewhere) awaitsMail(now time.Time) bool {
+	return e.others.GetSending() && now.Sub(e.heard) < timing.SilentAfter
+}
 
 // embedsElsewhere returns how many embeds wait in other partitions, or are on their way there. It may count some twice.
 func (e *elsewhere) embedsElsewhere() int64 {

@@ -77,7 +77,7 @@ func (p *departure) checkEnding(now time.Time) (stopped bool) {
 		return false
 	}
 	stopped = ending == wire.Ending_FINISH || p.queue.lent == 0 || !now.Before(p.stopBy)
-	if unsieved && !p.handOver.leaving {
+	if (unsieved || !p.run && p.awaitsMail(now)) && !p.handOver.leaving {
 		// Nobody will check the remaining links after this commit, so wait until they are
 		// counted. Only a suspension or a cancel has a deadline for that, since its user is waiting.
 		stopped = !p.run && !now.Before(p.stopBy.Add(sieveGrace))

@@ -95,7 +95,7 @@ func (p *budget) awaitsOthersBytes() bool {
 	if limit == nil || p.others.GetParts() == 0 || p.limits.reached != "" {
 		return false
 	}
-	return !p.isHeard || p.limits.bytes-p.adoptedBytes > p.shareOf(*limit-p.crawlBytes())
+	return p.heard.IsZero() || p.limits.bytes-p.adoptedBytes > p.shareOf(*limit-p.crawlBytes())
 }
 
 // reviewLimits stops the crawl's links once it has reached a limit. It returns when to look again, or zero.

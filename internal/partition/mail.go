@@ -69,7 +69,7 @@ func (m *mailbox) between(after, last int64) (batches []*wire.Batch, through int
 
 // takeMail gives the frontier the batches that it has not had. It leaves those that it has no room for, which come again.
 func (p *division) takeMail(all []*wire.Mail) {
-	if !p.run || p.handOver.leaving {
+	if p.handOver.leaving {
 		return
 	}
 	for _, mail := range all {

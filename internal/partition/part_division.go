@@ -1,6 +1,8 @@
 package partition
 
 import (
+	"time"
+
 	"github.com/harborlight/fairshare/internal/partition/frontier"
 	"github.com/harborlight/fairshare/internal/partition/rendering"
 	"github.com/harborlight/fairshare/internal/partition/reread"
@@ -34,6 +36,7 @@ type divisionNeeds struct {
 	redirects *redirects       // owned by chains
 	renders   *rendering.Queue // owned by intake
 	rereads   *reread.Queue    // owned by intake
+	stopBy    *time.Time       // owned by departure
 	reserved  *int64           // owned by lender
 
 	carryover interface {
@@ -57,10 +60,10 @@ type elsewhere struct {
 	others  *wire.Totals
 	settled int64 // URLs of other partitions that the crawl's archive has an outcome for
 
-	adoptedBytes int64 // of its own records, that the crawl's archive has
-	adoptedURLs  int64 // likewise, saved or given up
-	isHeard      bool  // the root has answered this holder
-	mailIsOut    bool  // its committed mail has not all been taken
-	mailedEmbeds int64 // in that mail
-	isAhead      bool  // it has so much that is not confirmed that it must wait for the root
+	adoptedBytes int64     // of its own records, that the crawl's archive has
+	adoptedURLs  int64     // likewise, saved or given up
+	mailIsOut    bool      // its committed mail has not all been taken
+	mailedEmbeds int64     // in that mail
+	isAhead      bool      // it has so much that is not confirmed that it must wait for the root
+	heard        time.Time // when the root last answered this holder
 }

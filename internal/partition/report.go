@@ -60,6 +60,7 @@ func (p *division) status(now time.Time) *wire.PartStatus {
 	if !*p.closed {
 		s.Wanted = max(-p.surplus(now), 0)
 		s.Done, s.Reason = p.isDone(stats)
+		s.Stopped = p.hasStopped(now)
 	}
 	return s
 }
@@ -86,6 +87,17 @@ func (p *division) isDone(stats frontier.Stats) (done bool, reason string) {
 	return true, reason
 }
 
+// hasStopped reports whether the partition has sent its last mail, because the crawl is not to run. It too asks for the commit that it lacks.
+func (p *division) hasStopped(now time.Time) bool {
+	if p.run || p.queue.lent > 0 && now.Before(*p.stopBy) {
+		return false
+	} else if p.departure.hasResults() {
+		p.cfg.RequestCommit()
+		return false
+	}
+	return p.commits.began.IsZero()
+}
+
 // hear forgets what the root has confirmed.
 func (p *division) hear(a *wire.PartAnswer) {
 	before := p.answer
@@ -102,7 +114,7 @@ func (p *division) hear(a *wire.PartAnswer) {
 
 // follow acts on an answer that has been heard.
 func (p *division) follow(now time.Time, a *wire.PartAnswer) {
-	p.others, p.isHeard = a.Others, true
+	p.others, p.heard = a.Others, now
 	p.allowance.hear(a.Others, a.Saved)
 	if began := now.Add(-time.Duration(a.RanMs) * time.Millisecond); began.Before(p.limits.began) {
 		p.limits.began = began // It has been without a holder for longer than the root.

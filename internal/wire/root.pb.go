@@ -181,6 +181,7 @@ type PartStatus struct {
 	Reason        string      `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"` // why it is done early
 	Conclusion    *Conclusion `protobuf:"bytes,4,opt,name=conclusion,proto3" json:"conclusion,omitempty"`
 	Released      bool        `protobuf:"varint,5,opt,name=released,proto3" json:"released,omitempty"` // this holder has made its last commit
+	Stopped       bool        `protobuf:"varint,260,opt,name=stopped,proto3" json:"stopped,omitempty"` // the crawl is not to run, and the part has committed its last pages
 	Fetching      bool        `protobuf:"varint,6,opt,name=fetching,proto3" json:"fetching,omitempty"` // it has URLs left, or links to sieve
 	Working       bool        `protobuf:"varint,7,opt,name=working,proto3" json:"working,omitempty"`   // it has hosts that are not overdue
 	Own           bool        `protobuf:"varint,8,opt,name=own,proto3" json:"own,omitempty"`           // it has work at hosts that are no third parties
@@ -253,6 +254,13 @@ func (x *PartStatus) GetConclusion() *Conclusion {
 func (x *PartStatus) GetReleased() bool {
 	if x != nil {
 		return x.Released
+	}
+	return false
+}
+
+func (x *PartStatus) GetStopped() bool {
+	if x != nil {
+		return x.Stopped
 	}
 	return false
 }
@@ -532,6 +540,7 @@ type Totals struct {
 	Fetching      bool `protobuf:"varint,9,opt,name=fetching,proto3" json:"fetching,omitempty"`
 	Working       bool `protobuf:"varint,10,opt,name=working,proto3" json:"working,omitempty"`
 	Own           bool `protobuf:"varint,11,opt,name=own,proto3" json:"own,omitempty"`
+	Sending       bool `protobuf:"varint,260,opt,name=sending,proto3" json:"sending,omitempty"` // some other part has not stopped
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -643,6 +652,13 @@ func (x *Totals) GetOwn() bool {
 	return false
 }
 
+func (x *Totals) GetSending() bool {
+	if x != nil {
+		return x.Sending
+	}
+	return false
+}
+
 var File_root_proto protoreflect.FileDescriptor
 
 const file_root_proto_rawDesc = "" +
@@ -672,7 +688,7 @@ const file_root_proto_rawDesc = "" +
 	"\n" +
 	"TakenEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xd1\x02\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xec\x02\n" +
 	"\n" +
 	"PartStatus\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x12\n" +
@@ -681,7 +697,8 @@ const file_root_proto_rawDesc = "" +
 	"\n" +
 	"conclusion\x18\x04 \x01(\v2\x15.fairshare.ConclusionR\n" +
 	"conclusion\x12\x1a\n" +
-	"\breleased\x18\x05 \x01(\bR\breleased\x12\x1a\n" +
+	"\breleased\x18\x05 \x01(\bR\breleased\x12\x19\n" +
+	"\astopped\x18\x84\x02 \x01(\bR\astopped\x12\x1a\n" +
 	"\bfetching\x18\x06 \x01(\bR\bfetching\x12\x18\n" +
 	"\aworking\x18\a \x01(\bR\aworking\x12\x10\n" +
 	"\x03own\x18\b \x01(\bR\x03own\x12\x18\n" +
@@ -710,7 +727,7 @@ const file_root_proto_rawDesc = "" +
 	"\asettled\x18\x0f \x01(\x03R\asettled\"F\n" +
 	"\x04Mail\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x05R\x04from\x12*\n" +
-	"\abatches\x18\x02 \x03(\v2\x10.fairshare.BatchR\abatches\"\xa4\x02\n" +
+	"\abatches\x18\x02 \x03(\v2\x10.fairshare.BatchR\abatches\"\xbf\x02\n" +
 	"\x06Totals\x12\x14\n" +
 	"\x05parts\x18\x01 \x01(\x05R\x05parts\x12\x14\n" +
 	"\x05saved\x18\x02 \x01(\x03R\x05saved\x12\x16\n" +
@@ -723,7 +740,8 @@ const file_root_proto_rawDesc = "" +
 	"\bfetching\x18\t \x01(\bR\bfetching\x12\x18\n" +
 	"\aworking\x18\n" +
 	" \x01(\bR\aworking\x12\x10\n" +
-	"\x03own\x18\v \x01(\bR\x03ownB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
+	"\x03own\x18\v \x01(\bR\x03own\x12\x19\n" +
+	"\asending\x18\x84\x02 \x01(\bR\asendingB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
 
 var (
 	file_root_proto_rawDescOnce sync.Once

@@ -39,9 +39,10 @@ func (s *Crawls) cancel(t *Tx, c *crawlState, head *wire.Head) {
 
 // BeginCancel is Cancel, unless the crawl has a holder and links that are not counted yet. That
 // holder then stops and counts them, as for a suspension, and the crawl is cancelled when it is released.
+// A divided crawl always may have such links in its mail, and its root is released after its parts.
 func (s *Crawls) BeginCancel(t *Tx, id string) error {
 	c, err := s.unended(t, id)
-	if err != nil || c.head.Holder == "" || !c.head.Position.GetCountsLate() || c.isDivided() {
+	if err != nil || c.head.Holder == "" || !c.head.Position.GetCountsLate() && !c.isDivided() {
 		return s.Cancel(t, id)
 	}
 	if !c.record.Cancelling {
@@ -54,6 +55,9 @@ func (s *Crawls) BeginCancel(t *Tx, id string) error {
 
 // wantsHolder reports whether a crawl should get one, if it has none.
 func (c *crawlState) wantsHolder() bool {
+	if c.isPart() && c.record.GetCancelling() { // It has stopped, and its root is about to.
+		return false
+	}
 	return c.state() == crawl.Running || c.head.GetCounters() > 0 && c.head.Position.GetCountsLate()
 }
 

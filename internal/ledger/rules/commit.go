@@ -133,7 +133,7 @@ func (s *Workers) endHolding(t *Tx, c *crawlState, head *wire.Head, holder *leas
 	switch {
 	case c.record.Cancelling && !c.state().Ended() && !c.isPart():
 		s.crawls.cancel(t, c, head)
-	case c.state() != crawl.Running:
+	case c.state() != crawl.Running, c.record.Cancelling:
 		head.Standby, head.Copies = "", nil
 		t.put(keyHead+c.id, head)
 	case commit.Ending == wire.Ending_RELEASE && commit.Split && c.maySplit() && len(head.Position.GetLog()) > 0 && holder.cell() == nil:

@@ -238,7 +238,7 @@ func embedsLeft(at *wire.Position) int64 {
 func (r *Root) totalsBeside(asker *part) *wire.Totals {
 	embeds, underWay := r.mailUnderWay()
 	unsure := underWay || !r.covers(adopted)
-	t := &wire.Totals{Parts: int32(r.partCount() - 1), ArchiveBytes: r.archiveBytes, Embeds: embeds, Fetching: unsure, Working: unsure, Own: unsure}
+	t := &wire.Totals{Parts: int32(r.partCount() - 1), ArchiveBytes: r.archiveBytes, Embeds: embeds, Fetching: unsure, Working: unsure, Own: unsure, Sending: unsure}
 	for _, p := range r.parts {
 		if p == asker {
 			continue
@@ -249,6 +249,7 @@ func (r *Root) totalsBeside(asker *part) *wire.Totals {
 		if s == nil {
 			s = &wire.PartStatus{Fetching: true, Working: true, Own: true, Pending: pending(at), Embeds: embedsLeft(at)}
 		}
+		t.Sending = t.Sending || !s.Stopped && !s.Released
 		t.Pending, t.Embeds = t.Pending+s.Pending, t.Embeds+s.Embeds
 		t.Fetching, t.Working, t.Own = t.Fetching || s.Fetching, t.Working || s.Working, t.Own || s.Own
 	}
