@@ -144,7 +144,7 @@ func TestACrawlDelayRunsOutBetweenRestarts(t *testing.T) {
 func TestAWorkerThatIsLostInARestartHoldsUpOnlyItsOwnCrawlAndThatBriefly(t *testing.T) {
 	t.Parallel()
 	const lostAt, down = 10 * second, 4 * second
-	forSeeds(t, 2, steadyCrawl, func(r *run, _ *dice) {
+	forWholeSeeds(t, 2, steadyCrawl, func(r *run, _ *dice) {
 		r.sleep(lostAt)
 		lost, within := r.holderOf(r.users[0]), timing.LeaseTTL+second
 		if r.seed%2 == 0 {

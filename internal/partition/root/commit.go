@@ -53,7 +53,7 @@ func (r *Root) BeginCommit(now time.Time, checkpoint bool) *Commit {
 	}
 	listed := r.listedURLs(c.Position.SeedsRead)
 	// A split moves pending URLs to a part that is adopted later, and no count may fall.
-	if c.Position.Discovered = max(c.Position.Discovered, r.position.GetDiscovered()); c.Ending == wire.Ending_FINISH || !r.settings.Run {
+	if c.Position.Discovered = max(c.Position.Discovered, c.Position.Saved+c.Position.Failed, r.position.GetDiscovered()); c.Ending == wire.Ending_FINISH || !r.settings.Run {
 		c.Position.Discovered = max(c.Position.Discovered, listed)
 	}
 	c.Position.CountsLate = c.Position.CountsLate || c.Position.Discovered < listed
