@@ -92,6 +92,9 @@ func BytesToSeal(job *wire.Job) int64 {
 	if job.Gap != nil {
 		return job.Gap.Length
 	}
+	if job.Head.PartitionID().IsPart() { // Its records are sealed in its root's archive.
+		return 0
+	}
 	return job.Head.Position.GetArchiveBytes() - job.Head.SealedBytes
 }
 

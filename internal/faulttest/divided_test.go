@@ -153,6 +153,14 @@ func TestASuspendedDividedCrawlShowsAllThatItsPartsHaveCommitted(t *testing.T) {
 		if shown := u.saved(); shown != committed || shown == 0 || held > 0 || len(partitions) != 5 {
 			r.breach("it shows %d of %d pages, and %d of its %d partitions are held", shown, committed, held, len(partitions))
 		}
+		r.sleep(5 * second)
+		r.heads.mu.Lock()
+		for id, head := range r.heads.latest {
+			if at := head.Position; head.SettledSequence != at.Sequence || head.SealedBytes != at.ArchiveBytes {
+				r.breach("%s keeps shared packs alive while it rests: %v", id, head)
+			}
+		}
+		r.heads.mu.Unlock()
 		u.change("resume", (*crawls.Service).ResumeCrawl)
 		r.awaitCrawls()
 	})

@@ -705,8 +705,9 @@ type Position struct {
 	Shallower     map[uint64]uint32 `protobuf:"bytes,160,rep,name=shallower,proto3" json:"shallower,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by crawl.RetryKey: the depths of failures to which a better way was found later
 	// The embeds and renders that saved pages still wait for, as the warnings that they become if the crawl ends here.
 	// Unlike all other counts, these can fall. They come on top of those in warnings.
-	Unfinished    []*Warning `protobuf:"bytes,165,rep,name=unfinished,proto3" json:"unfinished,omitempty"`
-	Import        *Import    `protobuf:"bytes,130,opt,name=import,proto3" json:"import,omitempty"` // only in a crawl that imports files, and so fetches no page
+	Unfinished    []*Warning      `protobuf:"bytes,165,rep,name=unfinished,proto3" json:"unfinished,omitempty"`
+	AdoptedBytes  map[int32]int64 `protobuf:"bytes,270,rep,name=adopted_bytes,json=adoptedBytes,proto3" json:"adopted_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // in a root, by the number of a part: how much of that part's archive the crawl's has
+	Import        *Import         `protobuf:"bytes,130,opt,name=import,proto3" json:"import,omitempty"`                                                                                                             // only in a crawl that imports files, and so fetches no page
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -947,6 +948,13 @@ func (x *Position) GetShallower() map[uint64]uint32 {
 func (x *Position) GetUnfinished() []*Warning {
 	if x != nil {
 		return x.Unfinished
+	}
+	return nil
+}
+
+func (x *Position) GetAdoptedBytes() map[int32]int64 {
+	if x != nil {
+		return x.AdoptedBytes
 	}
 	return nil
 }
@@ -4494,8 +4502,7 @@ const file_head_proto_rawDesc = "" +
 	"\x05saved\x18\x05 \x01(\x03R\x05saved\x12\x16\n" +
 	"\x06streak\x18\x06 \x01(\x05R\x06streak\x12\x19\n" +
 	"\btrial_ns\x18\a \x01(\x03R\atrialNs\x12\x16\n" +
-	"\x06trials\x18\b \x01(\x05R\x06trials\"\xef\n" +
-	"\n" +
+	"\x06trials\x18\b \x01(\x05R\x06trials\"\xfd\v\n" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12\x14\n" +
 	"\x05saved\x18\x02 \x01(\x03R\x05saved\x12\x16\n" +
@@ -4534,7 +4541,8 @@ const file_head_proto_rawDesc = "" +
 	"\tshallower\x18\xa0\x01 \x03(\v2\".fairshare.Position.ShallowerEntryR\tshallower\x123\n" +
 	"\n" +
 	"unfinished\x18\xa5\x01 \x03(\v2\x12.fairshare.WarningR\n" +
-	"unfinished\x12*\n" +
+	"unfinished\x12K\n" +
+	"\radopted_bytes\x18\x8e\x02 \x03(\v2%.fairshare.Position.AdoptedBytesEntryR\fadoptedBytes\x12*\n" +
 	"\x06import\x18\x82\x01 \x01(\v2\x11.fairshare.ImportR\x06import\x1a8\n" +
 	"\n" +
 	"SkipsEntry\x12\x10\n" +
@@ -4546,7 +4554,10 @@ const file_head_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\x1a<\n" +
 	"\x0eShallowerEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xf9\x02\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a?\n" +
+	"\x11AdoptedBytesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xf9\x02\n" +
 	"\x06Import\x12\"\n" +
 	"\x04list\x18\x01 \x01(\v2\x0e.fairshare.RefR\x04list\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x03R\x05files\x12\x14\n" +
@@ -4905,7 +4916,7 @@ func file_head_proto_rawDescGZIP() []byte {
 }
 
 var file_head_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_head_proto_goTypes = []any{
 	(HostStanding)(0),    // 0: fairshare.HostStanding
 	(Unsaved)(0),         // 1: fairshare.Unsaved
@@ -4960,13 +4971,14 @@ var file_head_proto_goTypes = []any{
 	nil,                  // 50: fairshare.Position.SkipsEntry
 	nil,                  // 51: fairshare.Position.TriesEntry
 	nil,                  // 52: fairshare.Position.ShallowerEntry
-	nil,                  // 53: fairshare.ImportFile.ChecksumsEntry
-	nil,                  // 54: fairshare.RenderClass.SoughtEntry
-	nil,                  // 55: fairshare.RenderClass.ValuesEntry
-	nil,                  // 56: fairshare.HostHistory.TroublesEntry
-	nil,                  // 57: fairshare.HostHistory.TriesEntry
-	(*PartState)(nil),    // 58: fairshare.PartState
-	(*Batch)(nil),        // 59: fairshare.Batch
+	nil,                  // 53: fairshare.Position.AdoptedBytesEntry
+	nil,                  // 54: fairshare.ImportFile.ChecksumsEntry
+	nil,                  // 55: fairshare.RenderClass.SoughtEntry
+	nil,                  // 56: fairshare.RenderClass.ValuesEntry
+	nil,                  // 57: fairshare.HostHistory.TroublesEntry
+	nil,                  // 58: fairshare.HostHistory.TriesEntry
+	(*PartState)(nil),    // 59: fairshare.PartState
+	(*Batch)(nil),        // 60: fairshare.Batch
 }
 var file_head_proto_depIdxs = []int32{
 	8,  // 0: fairshare.Head.position:type_name -> fairshare.Position
@@ -4989,69 +5001,70 @@ var file_head_proto_depIdxs = []int32{
 	1,  // 17: fairshare.Position.unsaved:type_name -> fairshare.Unsaved
 	52, // 18: fairshare.Position.shallower:type_name -> fairshare.Position.ShallowerEntry
 	20, // 19: fairshare.Position.unfinished:type_name -> fairshare.Warning
-	9,  // 20: fairshare.Position.import:type_name -> fairshare.Import
-	2,  // 21: fairshare.Import.list:type_name -> fairshare.Ref
-	11, // 22: fairshare.Import.open:type_name -> fairshare.ImportFile
-	2,  // 23: fairshare.ImportList.pages:type_name -> fairshare.Ref
-	11, // 24: fairshare.ImportList.files:type_name -> fairshare.ImportFile
-	53, // 25: fairshare.ImportFile.checksums:type_name -> fairshare.ImportFile.ChecksumsEntry
-	2,  // 26: fairshare.ImportFile.pieces:type_name -> fairshare.Ref
-	13, // 27: fairshare.ImportFile.cursor:type_name -> fairshare.ImportCursor
-	12, // 28: fairshare.ImportFile.passed:type_name -> fairshare.ImportRange
-	13, // 29: fairshare.ImportRange.after:type_name -> fairshare.ImportCursor
-	13, // 30: fairshare.ImportRange.through:type_name -> fairshare.ImportCursor
-	22, // 31: fairshare.Log.entries:type_name -> fairshare.LogEntry
-	47, // 32: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
-	38, // 33: fairshare.LogEntry.spans:type_name -> fairshare.Span
-	39, // 34: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
-	38, // 35: fairshare.LogEntry.moved:type_name -> fairshare.Span
-	38, // 36: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
-	47, // 37: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
-	34, // 38: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
-	32, // 39: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
-	31, // 40: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
-	27, // 41: fairshare.LogEntry.renders:type_name -> fairshare.Renders
-	25, // 42: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
-	48, // 43: fairshare.LogEntry.backlog_notes:type_name -> fairshare.BacklogNotes
-	24, // 44: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
-	58, // 45: fairshare.LogEntry.part:type_name -> fairshare.PartState
-	59, // 46: fairshare.LogEntry.outbox:type_name -> fairshare.Batch
-	23, // 47: fairshare.LogEntry.adopted:type_name -> fairshare.AdoptedPart
-	8,  // 48: fairshare.AdoptedPart.position:type_name -> fairshare.Position
-	58, // 49: fairshare.AdoptedPart.state:type_name -> fairshare.PartState
-	26, // 50: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
-	30, // 51: fairshare.Renders.pages:type_name -> fairshare.RenderPage
-	29, // 52: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
-	28, // 53: fairshare.Renders.classes:type_name -> fairshare.RenderClass
-	54, // 54: fairshare.RenderClass.sought:type_name -> fairshare.RenderClass.SoughtEntry
-	55, // 55: fairshare.RenderClass.values:type_name -> fairshare.RenderClass.ValuesEntry
-	2,  // 56: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
-	33, // 57: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
-	56, // 58: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
-	57, // 59: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
-	35, // 60: fairshare.HostHistory.controls:type_name -> fairshare.Control
-	0,  // 61: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
-	2,  // 62: fairshare.Span.ref:type_name -> fairshare.Ref
-	2,  // 63: fairshare.Span.entries:type_name -> fairshare.Ref
-	2,  // 64: fairshare.SealedFile.index:type_name -> fairshare.Ref
-	43, // 65: fairshare.SealedFile.digests:type_name -> fairshare.Digests
-	2,  // 66: fairshare.SealedFile.parts:type_name -> fairshare.Ref
-	41, // 67: fairshare.SealedFile.layout:type_name -> fairshare.Layout
-	2,  // 68: fairshare.Layout.spans:type_name -> fairshare.Ref
-	40, // 69: fairshare.Volume.parts:type_name -> fairshare.SealedFile
-	3,  // 70: fairshare.Manifest.head:type_name -> fairshare.Head
-	40, // 71: fairshare.Manifest.files:type_name -> fairshare.SealedFile
-	45, // 72: fairshare.Manifest.reach:type_name -> fairshare.Reach
-	2,  // 73: fairshare.Shelf.ref:type_name -> fairshare.Ref
-	26, // 74: fairshare.BacklogNotes.dropped:type_name -> fairshare.HeldPage
-	26, // 75: fairshare.BacklogNotes.skipped:type_name -> fairshare.HeldPage
-	37, // 76: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
-	36, // 77: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	53, // 20: fairshare.Position.adopted_bytes:type_name -> fairshare.Position.AdoptedBytesEntry
+	9,  // 21: fairshare.Position.import:type_name -> fairshare.Import
+	2,  // 22: fairshare.Import.list:type_name -> fairshare.Ref
+	11, // 23: fairshare.Import.open:type_name -> fairshare.ImportFile
+	2,  // 24: fairshare.ImportList.pages:type_name -> fairshare.Ref
+	11, // 25: fairshare.ImportList.files:type_name -> fairshare.ImportFile
+	54, // 26: fairshare.ImportFile.checksums:type_name -> fairshare.ImportFile.ChecksumsEntry
+	2,  // 27: fairshare.ImportFile.pieces:type_name -> fairshare.Ref
+	13, // 28: fairshare.ImportFile.cursor:type_name -> fairshare.ImportCursor
+	12, // 29: fairshare.ImportFile.passed:type_name -> fairshare.ImportRange
+	13, // 30: fairshare.ImportRange.after:type_name -> fairshare.ImportCursor
+	13, // 31: fairshare.ImportRange.through:type_name -> fairshare.ImportCursor
+	22, // 32: fairshare.Log.entries:type_name -> fairshare.LogEntry
+	47, // 33: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
+	38, // 34: fairshare.LogEntry.spans:type_name -> fairshare.Span
+	39, // 35: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
+	38, // 36: fairshare.LogEntry.moved:type_name -> fairshare.Span
+	38, // 37: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
+	47, // 38: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
+	34, // 39: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
+	32, // 40: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
+	31, // 41: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
+	27, // 42: fairshare.LogEntry.renders:type_name -> fairshare.Renders
+	25, // 43: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
+	48, // 44: fairshare.LogEntry.backlog_notes:type_name -> fairshare.BacklogNotes
+	24, // 45: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
+	59, // 46: fairshare.LogEntry.part:type_name -> fairshare.PartState
+	60, // 47: fairshare.LogEntry.outbox:type_name -> fairshare.Batch
+	23, // 48: fairshare.LogEntry.adopted:type_name -> fairshare.AdoptedPart
+	8,  // 49: fairshare.AdoptedPart.position:type_name -> fairshare.Position
+	59, // 50: fairshare.AdoptedPart.state:type_name -> fairshare.PartState
+	26, // 51: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
+	30, // 52: fairshare.Renders.pages:type_name -> fairshare.RenderPage
+	29, // 53: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
+	28, // 54: fairshare.Renders.classes:type_name -> fairshare.RenderClass
+	55, // 55: fairshare.RenderClass.sought:type_name -> fairshare.RenderClass.SoughtEntry
+	56, // 56: fairshare.RenderClass.values:type_name -> fairshare.RenderClass.ValuesEntry
+	2,  // 57: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
+	33, // 58: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
+	57, // 59: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
+	58, // 60: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
+	35, // 61: fairshare.HostHistory.controls:type_name -> fairshare.Control
+	0,  // 62: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
+	2,  // 63: fairshare.Span.ref:type_name -> fairshare.Ref
+	2,  // 64: fairshare.Span.entries:type_name -> fairshare.Ref
+	2,  // 65: fairshare.SealedFile.index:type_name -> fairshare.Ref
+	43, // 66: fairshare.SealedFile.digests:type_name -> fairshare.Digests
+	2,  // 67: fairshare.SealedFile.parts:type_name -> fairshare.Ref
+	41, // 68: fairshare.SealedFile.layout:type_name -> fairshare.Layout
+	2,  // 69: fairshare.Layout.spans:type_name -> fairshare.Ref
+	40, // 70: fairshare.Volume.parts:type_name -> fairshare.SealedFile
+	3,  // 71: fairshare.Manifest.head:type_name -> fairshare.Head
+	40, // 72: fairshare.Manifest.files:type_name -> fairshare.SealedFile
+	45, // 73: fairshare.Manifest.reach:type_name -> fairshare.Reach
+	2,  // 74: fairshare.Shelf.ref:type_name -> fairshare.Ref
+	26, // 75: fairshare.BacklogNotes.dropped:type_name -> fairshare.HeldPage
+	26, // 76: fairshare.BacklogNotes.skipped:type_name -> fairshare.HeldPage
+	37, // 77: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
+	36, // 78: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
+	79, // [79:79] is the sub-list for method output_type
+	79, // [79:79] is the sub-list for method input_type
+	79, // [79:79] is the sub-list for extension type_name
+	79, // [79:79] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_head_proto_init() }
@@ -5066,7 +5079,7 @@ func file_head_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_head_proto_rawDesc), len(file_head_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   56,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

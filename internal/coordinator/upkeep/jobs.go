@@ -75,7 +75,7 @@ type task struct {
 	merging bool
 }
 
-// A backlog is one crawl whose log is still needed, and what the leader has noticed about its sealing.
+// A backlog is one crawl, or a part of one, whose log is still needed, and what the leader has noticed about its sealing.
 type backlog struct {
 	ledger.Root
 	merge             []*wire.SealedFile // what is to be merged, if that is its task
@@ -165,6 +165,12 @@ func (j *jobs) review(now time.Time, roots []ledger.Root) (done []string) {
 		if !complete {
 			consider(root, nil)
 		}
+		for _, part := range root.Parts {
+			// Once the root has let go, it has adopted all that it will.
+			if !complete && root.Head.Holder == "" && root.State != crawl.Running && len(part.Position.GetLog()) > 0 {
+				consider(ledger.Root{Crawl: part.Partition, State: root.State, Head: part, Record: root.Record}, nil)
+			}
+		}
 		if merge := archive.NextMerge(root.Files, complete); merge != nil {
 			consider(root, merge)
 		} else if complete {
@@ -224,7 +230,7 @@ func (c *backlog) observe(now time.Time, root ledger.Root) {
 	c.Root = root
 }
 
-func (c *backlog) unsealed() int64 { return c.Head.Position.ArchiveBytes - c.Head.SealedBytes }
+func (c *backlog) unsealed() int64 { return archive.BytesToSeal(&wire.Job{Head: c.Head}) }
 
 // needsJob leaves gaps aside. They are tried only while there is nothing else to do.
 func (c *backlog) needsJob(now time.Time, p Policy) bool {

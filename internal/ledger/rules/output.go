@@ -120,18 +120,23 @@ func (s *Storage) nameGap(t *Tx, c *crawlState, gap *wire.Gap) {
 	t.put(keyHead+c.id, head)
 }
 
-// Settle replaces the log of a partition that nobody holds by a copy.
+// Settle replaces the log of a partition that nobody holds by a copy. A part also lets go of
+// the records that its root has adopted, since the part made its last commit before it could hear of that.
 func (s *Storage) Settle(t *Tx, request *wire.SettleRequest) {
 	generation := pack.Generation(request.Log.GetObject())
 	t.depend(keyGenerations)
-	c := s.crawls.crawl(t, request.Crawl)
-	if s.backup.fromEarlierEpoch(request.Epoch) || c == nil || s.crawls.logged[c.id] == nil || c.head.Holder != "" || generation < s.generations.GetFloor() ||
+	c := s.crawls.partition(t, request.Crawl)
+	if s.backup.fromEarlierEpoch(request.Epoch) || c == nil || !c.hasLog() || c.head.Holder != "" || generation < s.generations.GetFloor() ||
 		c.head.Position.Sequence != request.Sequence || c.head.SettledSequence == request.Sequence {
 		return
 	}
 	head := copyHead(c.head)
 	head.SettledSequence, head.Position = request.Sequence, proto.CloneOf(head.Position)
 	head.Position.Log = []*wire.Ref{request.Log}
+	if c.isPart() {
+		adopted := s.crawls.crawl(t, c.root.id).head.Position.AdoptedBytes[int32(head.PartitionID().Number())]
+		head.SealedBytes = max(head.SealedBytes, adopted)
+	}
 	head.Position.OldestGeneration = min(head.Position.OldestGeneration, generation)
 	head.Position.NewestGeneration = max(head.Position.NewestGeneration, generation)
 	t.put(keyHead+c.id, head)
@@ -170,7 +175,7 @@ func (s *Storage) DropLog(t *Tx, id string) {
 	head := copyHead(c.head)
 	s.crawls.dropParts(t, c, head)
 	head.Position = proto.CloneOf(head.Position)
-	head.Position.Log, head.Position.Added, head.Position.FrontierBytes = nil, nil, 0
+	head.Position.Log, head.Position.Added, head.Position.AdoptedBytes, head.Position.FrontierBytes = nil, nil, nil, 0
 	t.put(keyHead+id, head)
 }
 

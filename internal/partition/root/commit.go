@@ -44,6 +44,12 @@ func (r *Root) BeginCommit(now time.Time, checkpoint bool) *Commit {
 		p.taken, positions = p.adopted, append(positions, p.adopted.Position)
 	}
 	c.Position = sum(positions)
+	c.Position.AdoptedBytes = map[int32]int64{}
+	for _, p := range r.parts {
+		if bytes := p.adopted.Position.ArchiveBytes; bytes > 0 {
+			c.Position.AdoptedBytes[p.adopted.Number] = bytes
+		}
+	}
 	if !r.covers(adopted) {
 		c.Position.SeedsRead, c.Position.Unsaved = r.position.GetSeedsRead(), wire.Unsaved_UNSAVED_PARTLY_NAMED
 	}

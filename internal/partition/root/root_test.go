@@ -35,7 +35,7 @@ func TestWhoeverAddsACountHasDecidedHowPartsAddUp(t *testing.T) {
 		"saved", "failed", "discovered", "skips", "embed_wait_ms", "warnings", "no_seed_saved", "seeds_read", "ran_ms", "outside", "left_out",
 		"linked_files", "tiles", "counts_late", "needs", "mends", "unsaved", "shallower", "unfinished",
 	}
-	ofTheRootsLog := []string{"sequence", "archive_bytes", "log", "spans", "oldest_generation", "newest_generation", "added", "entry_bytes"}
+	ofTheRootsLog := []string{"sequence", "archive_bytes", "log", "spans", "oldest_generation", "newest_generation", "added", "entry_bytes", "adopted_bytes"}
 	ofOnePartition := []string{"tries", "last_request", "frontier_bytes", "import"}
 	fields := new(wire.Position).ProtoReflect().Descriptor().Fields()
 	for i := range fields.Len() {
