@@ -68,7 +68,7 @@ func (r *Root) BeginCommit(now time.Time, checkpoint bool) *Commit {
 
 // Committed tells the root that the ledger has accepted its latest commit, at that position.
 func (r *Root) Committed(position *wire.Position) {
-	r.position = position
+	r.position, r.commits = position, r.commits+1
 	for _, p := range r.parts {
 		p.committed = p.taken
 	}

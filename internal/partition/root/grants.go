@@ -11,18 +11,21 @@ import (
 )
 
 // freePages returns how many pages no part may have saved. That is known once all parts are under the limit's version.
+// A part that is split off later begins with no pages, so the others need not wait for it.
 func (r *Root) freePages() (free int64, known bool) {
-	if r.settings.MaxPages == nil || !r.covers(adopted) {
+	version := r.settings.LimitVersion
+	if r.settings.MaxPages == nil || (r.knowsAllUnder == nil || *r.knowsAllUnder != version) && !r.covers(adopted) {
 		return 0, false
 	}
 	free = *r.settings.MaxPages
 	for _, p := range r.parts {
 		state := p.adopted.State
-		if state.GetLimitVersion() != r.settings.LimitVersion {
+		if state == nil || state.LimitVersion != version {
 			return 0, false
 		}
 		free -= state.GetSavedBefore() + p.adopted.Granted - state.GetReturned()
 	}
+	r.knowsAllUnder = &version
 	return free, true
 }
 

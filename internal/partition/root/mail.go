@@ -11,38 +11,49 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// maxAnswerBytes bounds the mail in one answer, apart from its last batch.
-const maxAnswerBytes = 4 << 20
+const (
+	// maxAnswerBytes bounds the mail in one answer, apart from its last batch.
+	maxAnswerBytes = 4 << 20
+	// maxHeldBytes bounds the mail in the root's memory, apart from one batch of each sender. The rest waits with its senders, which are then throttled.
+	maxHeldBytes = 64 << 20
+	parcelBytes  = 128 // of memory, beside its data
+)
 
-// An outbox has one sender's batches that the root has not confirmed. The sender bounds those, and is throttled.
+// An outbox has one sender's batches that the root has not confirmed. A batch loses each parcel as that is taken,
+// so a part that is away for a while holds up only its own mail.
 type outbox struct {
 	batches []*batch
 	held    int64 // it has all of them up to this one
 }
 
 type batch struct {
-	sequence int64
-	parcels  []*wire.Parcel // by bucket, so those for every part come first
-	embeds   int64
+	sequence   int64
+	parcels    []*wire.Parcel // by bucket, so those for every part come first
+	embeds     int64
+	reviewedAt int64 // one more than Root.commits, when forgetTaken last looked at it
 }
 
-func (o *outbox) add(report *wire.PartReport) {
+func (r *Root) holdMail(o *outbox, report *wire.PartReport) {
 	if report.OutboxAfter > o.held {
 		return // An earlier root had those in between. The answer asks for them.
 	}
 	for _, b := range report.Outbox {
 		if b.Sequence <= o.held {
 			continue
+		} else if r.mailBytes > maxHeldBytes && len(o.batches) > 0 {
+			return
 		}
 		sorted := &batch{sequence: b.Sequence, parcels: slices.Clone(b.Parcels)}
 		slices.SortStableFunc(sorted.parcels, func(a, b *wire.Parcel) int { return cmp.Compare(a.Bucket, b.Bucket) })
 		for _, parcel := range b.Parcels {
-			sorted.embeds += parcel.Embeds
+			sorted.embeds, r.mailBytes = sorted.embeds+parcel.Embeds, r.mailBytes+sizeOf(parcel)
 		}
 		o.batches, o.held = append(o.batches, sorted), b.Sequence
 	}
 	o.held = max(o.held, report.OutboxThrough)
 }
+
+func sizeOf(parcel *wire.Parcel) int64 { return parcelBytes + int64(len(parcel.Data)) }
 
 func (o *outbox) confirmed() int64 {
 	if len(o.batches) > 0 {
@@ -62,7 +73,7 @@ func (b *batch) parcelsFor(to *wire.AdoptedPart) (common, own []*wire.Parcel) {
 // isTaken needs a view that covers the buckets.
 func (r *Root) isTaken(of view, from *part, b *batch) bool {
 	return !slices.ContainsFunc(r.parts, func(to *part) bool {
-		if to == from || of(to).State.GetCursors()[from.adopted.Number] >= b.sequence {
+		if to == from || hasTaken(of(to), from, b) {
 			return false
 		}
 		common, own := b.parcelsFor(of(to))
@@ -70,18 +81,35 @@ func (r *Root) isTaken(of view, from *part, b *batch) bool {
 	})
 }
 
-// forgetDelivered drops a sender's first batches for as long as the root has committed that they are taken. The next root
+// forgetTaken drops the parcels of a sender of which the root has committed that they are taken. The next root
 // must know that too: it would otherwise find a receiver idle at an older commit, and the sender's outbox empty.
-// It must have committed the sender's commit as well, or a batch for the other half of a split would seem to be for nobody.
-func (r *Root) forgetDelivered(from *part) {
+// It must have committed the sender's commit as well, or a parcel for the other half of a split would seem to be for nobody.
+func (r *Root) forgetTaken(from *part) {
 	if !r.covers(committed) {
 		return
 	}
-	n := 0
-	for n < len(from.batches) && from.batches[n].sequence <= from.committed.Position.Sequence && r.isTaken(committed, from, from.batches[n]) {
-		n++
+	for _, b := range from.batches {
+		if b.sequence > from.committed.Position.Sequence || b.reviewedAt == r.commits+1 {
+			continue
+		}
+		b.reviewedAt = r.commits + 1
+		byAll, owner := r.isTaken(committed, from, b), 0
+		b.parcels = slices.Clone(slices.DeleteFunc(b.parcels, func(parcel *wire.Parcel) bool {
+			for r.parts[owner].committed.EndBucket <= parcel.Bucket && owner < len(r.parts)-1 {
+				owner++
+			}
+			isTaken := byAll || parcel.Bucket >= 0 && hasTaken(r.parts[owner].committed, from, b)
+			if isTaken {
+				b.embeds, r.mailBytes = b.embeds-parcel.Embeds, r.mailBytes-sizeOf(parcel)
+			}
+			return isTaken
+		}))
 	}
-	from.batches = slices.Delete(from.batches, 0, n)
+	from.batches = slices.DeleteFunc(from.batches, func(b *batch) bool { return len(b.parcels) == 0 })
+}
+
+func hasTaken(to *wire.AdoptedPart, from *part, b *batch) bool {
+	return to.State.GetCursors()[from.adopted.Number] >= b.sequence
 }
 
 // mailUnderWay reports whether any adopted commit may have mail that is not taken, and how many embeds such batches have.

@@ -53,7 +53,10 @@ type Root struct {
 	spans    []*wire.Span   // adopted, and not yet in a commit
 	position *wire.Position // as committed
 
-	archiveBytes int64 // with all that is adopted
+	commits       int64 // that this holder has made
+	archiveBytes  int64 // with all that is adopted
+	mailBytes     int64
+	knowsAllUnder *int64 // a version of max_pages under which it has had all parts: see freePages
 }
 
 // A part is what the root knows of one. Only adopted and committed outlive the root's holder.
@@ -140,7 +143,7 @@ func (r *Root) Adopt(now time.Time, report *wire.PartReport) error {
 		r.sortParts()
 	}
 	p.status, p.token, p.number = report.Status, report.Token, report.Number
-	p.outbox.add(report)
+	r.holdMail(&p.outbox, report)
 	r.grant(p)
 	return nil
 }
@@ -221,7 +224,7 @@ func (r *Root) Answer(report *wire.PartReport) *wire.PartAnswer {
 	at := p.committed.GetPosition()
 	answer.AdoptedSequence, answer.AdoptedBytes, answer.AdoptedSettled = at.GetSequence(), at.GetArchiveBytes(), at.GetSaved()+at.GetFailed()
 	answer.Granted, answer.LimitVersion, answer.Short = p.committed.GetGranted(), p.committed.GetState().GetLimitVersion(), r.isShort()
-	r.forgetDelivered(p)
+	r.forgetTaken(p)
 	answer.ConfirmedBatch, answer.MailHeld, answer.Mail = p.outbox.confirmed(), p.outbox.held, r.mailFor(p, report.Taken)
 	return answer
 }
@@ -247,7 +250,7 @@ func (r *Root) totalsBeside(asker *part) *wire.Totals {
 		t.Saved, t.Failed = t.Saved+at.Saved, t.Failed+at.Failed
 		t.LinkedFiles, t.Tiles = t.LinkedFiles+at.LinkedFiles, t.Tiles+at.Tiles
 		if s == nil {
-			s = &wire.PartStatus{Fetching: true, Working: true, Own: true, Pending: pending(at), Embeds: embedsLeft(at)}
+			s = &wire.PartStatus{Fetching: true, Working: true, Own: true, Pending: max(pending(at), 0), Embeds: embedsLeft(at)}
 		}
 		t.Sending = t.Sending || !s.Stopped && !s.Released
 		t.Pending, t.Embeds = t.Pending+s.Pending, t.Embeds+s.Embeds

@@ -155,3 +155,35 @@ func BenchmarkASecondOfAGiant(b *testing.B) {
 		}
 	}
 }
+
+// Part 3 takes nothing. Part 1 sends a megabyte to each of the others with every commit.
+func TestMailForAPartThatIsAwayHoldsUpNoOtherMailUntilTheRootIsFull(t *testing.T) {
+	const megabyte = 1 << 20
+	r, data := Open(time.Time{}, Settings{Run: true, Parts: 3}, nil, nil), make([]byte, megabyte)
+	report := func(number int32, sequence int64, state *wire.PartState) *wire.PartReport {
+		return &wire.PartReport{
+			Part: string(wire.PartID("c", int(number))), Number: sequence, FirstBucket: (number - 1) * wire.AllBuckets / 3, EndBucket: number * wire.AllBuckets / 3,
+			Position: &wire.Position{Sequence: sequence}, State: state, Taken: state.GetCursors(),
+		}
+	}
+	adoptAll(t, r, time.Time{}, report(3, 1, nil))
+	var taken int64
+	for sequence := int64(1); sequence == taken+1; sequence++ {
+		sender := report(1, sequence, &wire.PartState{LastBatch: sequence})
+		sender.Outbox = []*wire.Batch{{Sequence: sequence, Parcels: []*wire.Parcel{{Bucket: 500, Data: data}, {Bucket: 1000, Data: data}}}}
+		sender.OutboxAfter, sender.OutboxThrough = taken, sequence
+		receiver := report(2, 2*sequence, &wire.PartState{Cursors: map[int32]int64{1: taken}})
+		adoptAll(t, r, time.Time{}, sender, receiver)
+		for _, mail := range r.Answer(receiver).Mail {
+			taken = mail.Batches[0].Sequence
+		}
+		adoptAll(t, r, time.Time{}, report(2, 2*sequence+1, &wire.PartState{Cursors: map[int32]int64{1: taken}}))
+		r.Committed(r.BeginCommit(time.Time{}, false).Position)
+		if confirmed := r.Answer(sender).ConfirmedBatch; confirmed > 0 || sequence > 1000 {
+			t.Fatalf("after %d batches, %d are confirmed", sequence, confirmed)
+		}
+	}
+	if taken != maxHeldBytes/megabyte {
+		t.Errorf("part 2 got %d batches", taken)
+	}
+}
