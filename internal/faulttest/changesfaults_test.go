@@ -175,6 +175,9 @@ func TestEachCrawlThatChangesPagesHasOneEventAmongFaults(t *testing.T) {
 		got, finishes, all := map[string]int64{}, map[string]api.Event{}, received()
 		for id, e := range all {
 			if e.Type == "crawl.finished" && strings.HasPrefix(id, "changes.test") {
+				if finishes[e.Data.ID].Type != "" {
+					n.Errorf("%s is a second finish: %+v", id, e)
+				}
 				finishes[e.Data.ID] = e
 			}
 		}
