@@ -14,7 +14,32 @@ import (
 )
 
 // A flow without any slot waits for starvedSeconds, unless requests have hung for longestSeconds.
-const starvedSeconds = 1.0
+// If another tenant has most of the open requests, it waits only for crowdedSeconds, and that tenant loses one.
+const starvedSeconds, crowdedSeconds = 1.0, 0.3
+
+// A crowder is the tenant that has over half of the open requests, if any has.
+type crowder struct {
+	tenant string
+	exists bool
+}
+
+func (c crowder) owns(f *Flow) bool { return c.exists && f.Tenant == c.tenant }
+
+// crowder looks only while the last slot is taken, since a new crawl can have that otherwise.
+func (s *Slicer) crowder() crowder {
+	if s.free() > 0 {
+		return crowder{}
+	}
+	held := map[string]int{}
+	for _, f := range s.flows {
+		if n := len(f.running); n > 0 {
+			if held[f.Tenant] += n; 2*held[f.Tenant] > s.open {
+				return crowder{f.Tenant, true}
+			}
+		}
+	}
+	return crowder{}
+}
 
 // booked is what the leader counts on the flow to use here.
 func (f *Flow) booked() float64 {
@@ -37,12 +62,13 @@ func (s *Slicer) evict() (r *Request, again float64) {
 	if s.crowding() <= 0 || s.now < s.evictAt {
 		return nil, math.Inf(1)
 	}
-	leastAge, again := s.starving()
+	crowder := s.crowder()
+	leastAge, again := s.starving(crowder)
 	urgent := !math.IsInf(leastAge, 1)
 	if !urgent && s.squatted() {
 		leastAge = longestSeconds
 	}
-	f := s.evictee(leastAge, urgent)
+	f := s.evictee(leastAge, urgent, crowder)
 	if f == nil {
 		s.evictAt = s.now + min(pourSeconds, again/2) // Looking visits every flow.
 		return nil, again
@@ -58,7 +84,7 @@ func (s *Slicer) evict() (r *Request, again float64) {
 
 // starving returns the age at which a flow may lose a request to those that wait, which is infinite if
 // none of them needs that. A flow that is slow itself does not displace one that is no slower.
-func (s *Slicer) starving() (leastAge, again float64) {
+func (s *Slicer) starving(crowder crowder) (leastAge, again float64) {
 	leastAge, again = math.Inf(1), math.Inf(1)
 	if left := s.overfullAt + starvedSeconds - s.now; s.Overfull() && left <= 0 {
 		leastAge = starvedSeconds
@@ -71,9 +97,12 @@ func (s *Slicer) starving() (leastAge, again float64) {
 		if !empty && !wasting || s.heldBack(f) {
 			continue
 		}
-		age := longestSeconds
-		if left := f.blockedAt + starvedSeconds - s.now; empty && left <= 0 {
-			age = starvedSeconds
+		age, patience := longestSeconds, starvedSeconds
+		if crowder.exists && !crowder.owns(f) {
+			patience = crowdedSeconds
+		}
+		if left := f.blockedAt + patience - s.now; empty && left <= 0 {
+			age = patience
 		} else if empty {
 			again = min(again, left)
 		}
@@ -105,12 +134,13 @@ func (s *Slicer) squatted() bool {
 // evictee chooses among the flows of at least that age. It takes the tenant that has most of their requests,
 // and then the flow with least to lose. Only an urgent need hits one that has not had twice its last request's time,
 // and then the one that has had the longest try. The youngest would be the one that has just come back, time after time.
-func (s *Slicer) evictee(leastAge float64, urgent bool) *Flow {
+func (s *Slicer) evictee(leastAge float64, urgent bool, crowder crowder) *Flow {
 	var flows []*Flow
 	held := map[string]int{}
 	spared := func(f *Flow) bool { return f.age(s.now) < 2*f.lastTook }
 	for _, f := range s.flows {
-		if n := len(f.running); f.age(s.now) >= leastAge && float64(n) > f.booked() && (urgent || !spared(f)) && (s.Overfull() || s.otherCrawlWaits(f)) {
+		isOld := f.age(s.now) >= leastAge && (f.age(s.now) >= starvedSeconds || crowder.owns(f))
+		if n := len(f.running); isOld && float64(n) > f.booked() && (urgent || !spared(f)) && (s.Overfull() || s.otherCrawlWaits(f)) {
 			flows, held[f.Tenant] = append(flows, f), held[f.Tenant]+n
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -95,11 +94,27 @@ func TestRequestsThatHaveJustBegunToHangHoldUpNoOtherCrawl(t *testing.T) {
 	for waited < windowSeconds && s.Room(simTime(waited), f) == 0 && s.Step(simTime(waited)).Abort == nil {
 		waited += pourSeconds
 	}
-	var breach error
 	if waited > 0.5 {
-		breach = fmt.Errorf("it waited for %.2f s", waited)
+		t.Errorf("it waited for %.2f s", waited)
 	}
-	knownbug.Shows(t, "167", breach)
+}
+
+func TestOnlyATenantThatCrowdsOthersOutLosesAYoungRequest(t *testing.T) {
+	for name, tenantOf := range map[string]func(i int) string{
+		"the crowd is its own tenant's": func(int) string { return "library" },
+		"no tenant has over half":       func(i int) string { return fmt.Sprint("tenant", i%2) },
+	} {
+		s := NewSlicer(16)
+		for i, r := range crowd(s) {
+			r.flow.Tenant = tenantOf(i)
+		}
+		f := s.Open(simTime(0), FlowOptions{Crawl: "quick", Tenant: "library"})
+		for waited := 0.0; waited < 0.9; waited += pourSeconds {
+			if s.Room(simTime(waited), f) > 0 || s.Step(simTime(waited)).Abort != nil {
+				t.Fatalf("%s: it has a slot after %.2f s", name, waited)
+			}
+		}
+	}
 }
 
 func TestPoliteCrawlsWhoseSitesStallLeaveAHealthyOneASlot(t *testing.T) {
