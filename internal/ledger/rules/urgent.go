@@ -3,7 +3,7 @@ package rules
 // A tenant's scheduled runs give way to the crawls that its people submit or resume. Such a crawl takes the place of a
 // run that is running, or else that of the first run in the queue, and the run goes to the queue's end.
 // So a tenant's queue has its runs last, and no tenant gains a place on another.
-// If many tenants' runs fill the cluster, those of the busiest give way to other tenants' people too.
+// If many tenants' runs fill the cluster, those of the busiest give way to other tenants too.
 
 import (
 	"slices"
@@ -58,13 +58,20 @@ func (s *Queue) runsOfBusiest() (runs []string, most int) {
 	return runs, most
 }
 
-// firstBehindRuns returns the queue key of the first person's crawl that may take the place of one of those, if there is any.
-// Its tenant must not then run more than the other.
+// firstBehindRuns returns the queue key of the first crawl that may take the place of one of those, if there is any.
+// Its tenant must not then run more than the other. For a run it must not run more than half as many as the other did,
+// or tenants that run about equally many would swap places whenever a crawl ends.
 func (s *Queue) firstBehindRuns(hidden map[string]int) (keys []string) {
 	_, most := s.runsOfBusiest()
 	for tenant, queue := range s.queues {
-		if tenant != "" && len(queue) > 0 && !s.crawlInQueue(queue[0]).isRun() &&
-			min(s.tenantRoom(tenant), most-1-s.crawls.count(tenant, crawl.Running)) > hidden[tenant] {
+		if tenant == "" || len(queue) == 0 {
+			continue
+		}
+		limit := most - 1
+		if s.crawlInQueue(queue[0]).isRun() {
+			limit = most / 2
+		}
+		if min(s.tenantRoom(tenant), limit-s.crawls.count(tenant, crawl.Running)) > hidden[tenant] {
 			keys = append(keys, queue[0])
 		}
 	}

@@ -1,14 +1,12 @@
 package rules_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -157,15 +155,16 @@ func TestManyTenantsRunsKeepNoOtherTenantsRunOutOfAFullCluster(t *testing.T) {
 	for i := range 12 {
 		b.wantRun(b.schedule(string(rune('a'+i%3))), time.Second, "made", "")
 	}
-	run := b.wantRun(b.schedule("museum"), time.Second, "made", "")
+	var own []string
+	for range 5 {
+		own = append(own, b.wantRun(b.schedule("museum"), time.Second, "made", ""))
+	}
 	for i := 0; len(b.Queue.Next()) > 0; i++ {
 		if b.do(func(s *rules.State, t *rules.Tx) { s.Admit(t, (*rules.Admission).StartQueued) }); i == 20 {
 			t.Fatal("the queue does not come to rest")
 		}
 	}
-	var breach error
-	if b.countIn(crawl.Queued, []string{run}) == 1 {
-		breach = errors.New("its only run is queued, while three other tenants have twelve running")
+	if n := b.countIn(crawl.Running, own); n != 2 {
+		t.Errorf("%d of its runs run, beside three tenants that ran four each", n)
 	}
-	knownbug.Shows(t, "167", breach)
 }
