@@ -283,7 +283,7 @@ func (a *aliases) List(ctx context.Context, prefix, after string) iter.Seq2[Obje
 // So those cost one request, and an alias that no listing has shown yet goes after the next one, like an upload that lands late.
 func (a *aliases) Delete(ctx context.Context, name string) error {
 	names := namesOf(name)
-	if isRelisted(name) {
+	if isRelisted(name) || ctx.Value(relistedKey{}) != nil && isExtent(name) {
 		seen, _ := a.listed.Get(name).([]string)
 		names = append([]string{name}, seen...)
 	}
@@ -292,4 +292,27 @@ func (a *aliases) Delete(ctx context.Context, name string) error {
 		a.listed.Delete(name)
 	}
 	return err
+}
+
+type relistedKey struct{}
+
+// DeleteListed has deleteAll delete objects that a listing of a folder has just shown, in its order. It leaves as little
+// as Delete does, but an extent costs one request and not one for each name: a second listing shows which have an alias left.
+func DeleteListed(ctx context.Context, s Store, folder string, names []string, deleteAll func(context.Context, []string) error) error {
+	extents := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !isExtent(name) })
+	if err := deleteAll(context.WithValue(ctx, relistedKey{}, true), names); err != nil || len(extents) == 0 {
+		return err
+	}
+	var left []string
+	for object, err := range s.List(ctx, folder, strings.TrimSuffix(extents[0], warcSuffix)) {
+		if err != nil {
+			return err
+		} else if object.Name > extents[len(extents)-1] {
+			break
+		}
+		if _, doomed := slices.BinarySearch(extents, object.Name); doomed {
+			left = append(left, object.Name)
+		}
+	}
+	return deleteAll(ctx, left)
 }

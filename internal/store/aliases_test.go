@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -115,6 +116,41 @@ func TestAnAliasThatADeletionMissesGoesAfterTheNextListing(t *testing.T) {
 		}
 		if left := slices.Concat(keysOf(bucket, "data/"), keysOf(bucket, "warc/")); err != nil || len(left) > 0 {
 			t.Errorf("%q are left: %v", left, err)
+		}
+	})
+}
+
+func TestListedExtentsGoWithOneDeletionEachAndLeaveNoAlias(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bucket, folder := storetest.New(), path.Dir(anExtent)+"/"
+		s := boundTo(t, bucket)
+		extent := func(i int) string { return fmt.Sprint(strings.TrimSuffix(anExtent, ".warc.gz"), i, ".warc.gz") }
+		for i := range 9 {
+			put(t, bucket, extent(i), []byte("x"))
+		}
+		put(t, bucket, extent(1)+"!1.warc.gz", []byte("x"))
+		doomed := slices.DeleteFunc(names(t, s, folder, ""), func(name string) bool { return name == extent(4) })
+		for _, i := range []int{0, 4, 8} { // No listing has shown these.
+			put(t, bucket, extent(i)+"!3.warc.gz", []byte("x"))
+		}
+		var deletions atomic.Int32
+		bucket.SetHook(func(call storetest.Call) storetest.Fault {
+			if call.Op == storetest.Delete {
+				deletions.Add(1)
+			}
+			return storetest.Fault{}
+		})
+		err := store.DeleteListed(t.Context(), s, folder, doomed, func(ctx context.Context, names []string) (err error) {
+			for _, name := range names {
+				err = errors.Join(err, s.Delete(ctx, name))
+			}
+			return err
+		})
+		if left := keysOf(bucket, folder); err != nil || !slices.Equal(left, []string{extent(4), extent(4) + "!3.warc.gz"}) {
+			t.Errorf("%q are left: %v", left, err)
+		}
+		if n := deletions.Load(); n != 8+1+2*4 {
+			t.Errorf("it took %d deletions", n)
 		}
 	})
 }

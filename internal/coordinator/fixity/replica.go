@@ -311,12 +311,14 @@ func (r *replicator) prune(ctx context.Context, id string) error {
 	} else if err == nil || errors.Is(err, ledger.ErrNoCrawl) {
 		err = r.Term.AwaitBackup(ctx)
 	}
-	for _, names := range [][]string{receipts, objects} { // No receipt may outlast its objects, since a backup can bring the crawl back.
-		if err == nil {
-			err = r.replica.deleteAll(ctx, slices.DeleteFunc(names, func(name string) bool { return needed[name] }))
-		}
+	isNeeded := func(name string) bool { return needed[name] }
+	if err == nil { // No receipt may outlast its objects, since a backup can bring the crawl back.
+		err = r.replica.deleteAll(ctx, slices.DeleteFunc(receipts, isNeeded))
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return store.DeleteListed(ctx, r.replica, archive.Folder(id), slices.DeleteFunc(objects, isNeeded), r.replica.deleteAll)
 }
 
 // leaveOwed lets the filling pass a crawl. The lag shows that before the filling can end.

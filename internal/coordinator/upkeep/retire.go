@@ -299,15 +299,21 @@ func (r *retirer) awaitBackupUnlessFull(ctx context.Context) error {
 
 func (r *retirer) deleteFolder(ctx context.Context, id string) error {
 	var names []string
+	deleteNames := func() error {
+		return store.DeleteListed(ctx, r.cfg.Store, archive.Folder(id), names, func(ctx context.Context, names []string) error {
+			return deleteAll(ctx, r.cfg.Store, names)
+		})
+	}
 	for object, err := range r.cfg.Store.List(ctx, archive.Folder(id), "") {
 		if names = append(names, object.Name); err == nil && len(names) == listedPerPass {
-			names, err = nil, deleteAll(ctx, r.cfg.Store, names)
+			err = deleteNames()
+			names = nil
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return deleteAll(ctx, r.cfg.Store, names)
+	return deleteNames()
 }
 
 // expireKeys forgets old idempotency keys.
