@@ -125,6 +125,7 @@ type backup interface {
 	StoreHasFailed() bool
 	CheckInCharge() error
 	CheckContact() error
+	Obstacle() error
 }
 
 // sharedSource makes a rand.Rand that is safe for concurrent use.
@@ -210,6 +211,14 @@ func (l *Ledger) CheckHealth(ctx context.Context, consistency Consistency) error
 func (l *Ledger) CheckContact() error {
 	if w := l.backup.Load(); w != nil {
 		return (*w).CheckContact()
+	}
+	return nil
+}
+
+// Obstacle returns what the store has against this coordinator's serving at all, if anything. Its text is for the operator alone.
+func Obstacle(l *Ledger) error {
+	if w := l.backup.Load(); w != nil {
+		return (*w).Obstacle()
 	}
 	return nil
 }

@@ -31,8 +31,10 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -95,6 +97,8 @@ type Backup struct {
 	loaded         atomic.Bool // Snapshot has returned the ledger
 	formerLeaseEnd time.Time   // see outwait
 
+	obstacle atomic.Pointer[error] // see Obstacle
+
 	doubts       atomic.Int64              // reports that it has been replaced, which the store has not denied
 	untold       sync.Map                  // see keepTelling
 	storingSince atomic.Pointer[time.Time] // the first try to store changes that no success has followed
@@ -114,6 +118,9 @@ func (w *Backup) StoreIsFull() bool { return w.full.Load() }
 
 // StoreHasFailed reports whether any of this coordinator's tries to store changes has failed since the coordinators bootstrapped.
 func (w *Backup) StoreHasFailed() bool { return w.failed.Load() }
+
+// Obstacle returns why the last try to open the epoch has failed, or nil if none has since the ledger was last loaded.
+func (w *Backup) Obstacle() error { return *cmp.Or(w.obstacle.Load(), new(error)) }
 
 // New returns a Backup over cfg.KV.
 func New(cfg Config) *Backup {
@@ -190,6 +197,7 @@ func (w *Backup) Snapshot(ctx context.Context) ([]kv.Entry, int64, error) {
 				w.inheritLease(ctx)
 			}
 			w.loaded.Store(true)
+			w.obstacle.Store(nil)
 			w.cfg.Tried()
 			return entries, revision, nil
 		}
@@ -201,6 +209,7 @@ func (w *Backup) Snapshot(ctx context.Context) ([]kv.Entry, int64, error) {
 		}
 		err = w.open(ctx, entries, revision)
 		if err != nil && !errors.Is(err, errOvertaken) {
+			w.obstacle.Store(new(fmt.Errorf("%s: %w", whyWaiting(err), err)))
 			w.warn(ctx, whyWaiting(err), err)
 			w.cfg.Tried()
 			wait.Sleep(ctx, takeoverAfter)

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 
 	"github.com/harborlight/fairshare/internal/api"
@@ -45,7 +46,11 @@ func (s *Service) whoAmI(ctx context.Context, caller httpapi.Caller, _ *struct{}
 }
 
 func (s *Service) cluster(ctx context.Context, caller httpapi.Caller, _ *struct{}) (*httpapi.Reply[api.Cluster], error) {
-	return httpapi.ReplyWith(s.Cluster(ctx, caller.Consistency))
+	cluster, err := s.Cluster(ctx, caller.Consistency)
+	if why := ledger.Obstacle(s.cfg.Ledger); err != nil && why != nil {
+		err = fmt.Errorf("%w: %v", httpapi.ErrUnavailable, why)
+	}
+	return httpapi.ReplyWith(cluster, err)
 }
 
 // Cluster describes the live workers.
