@@ -67,6 +67,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 14 | [Finding a crawl that kills workers, and no other](14-crawls-that-kill-workers.md) |
 | 21 | [One secret between nodes, and bounds on what a tenant's calls can cost](21-security-and-versions.md) |
 | 33 | [No tenant can hurt another](33-no-tenant-can-hurt-another.md) |
+| 289 | [What one tenant takes](289-what-one-tenant-takes.md) |
 | 52 | [One tree of accounts for a worker's memory](52-one-tree-of-accounts.md) |
 | 53 | [What other crawls did must not change what a crawl finds](53-what-others-did-changes-nothing.md) |
 | 56 | [Secrets are encrypted, and go only to those who prove their name](56-secrets.md) |
@@ -246,6 +247,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 238 | [A backlog's copies, depths and secrets](238-backlogs-copies-depths-and-secrets.md) |
 | 247 | [A change waits four seconds](247-a-change-waits-four-seconds.md) |
 | 248 | [Aliases on MinIO](248-aliases-on-minio.md) |
+| 290 | [Deleting listed extents](290-deleting-listed-extents.md) |
 | 286 | [A jury of workers](286-a-jury-of-workers.md) |
 | 251 | [Provisional grants and lanes, checked from outside](251-politeness-from-outside.md) |
 | 250 | [Format 13, timed](250-format-13-timed.md) |

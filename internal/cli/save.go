@@ -62,7 +62,10 @@ func (j *crawlJob) cite(ctx context.Context, urls []string) error {
 	if err := checkOutcome(last); err != nil {
 		return err
 	}
-	links, err := linksTo(ctx, c, last)
+	if last.SeedCount <= len(last.Seeds) { // It shows only the first of a list.
+		urls = last.Seeds
+	}
+	links, err := linksTo(ctx, c, last, urls)
 	if j.json {
 		return cmp.Or(printJSON(struct {
 			api.Crawl
@@ -76,7 +79,7 @@ func (j *crawlJob) cite(ctx context.Context, urls []string) error {
 }
 
 // linksTo returns those of a finished crawl's seeds that have a capture, and an error unless all of them work.
-func linksTo(ctx context.Context, c *client.Client, saved api.Crawl) (links []string, outcome error) {
+func linksTo(ctx context.Context, c *client.Client, saved api.Crawl, seeds []string) (links []string, outcome error) {
 	collection, err := c.Collection(ctx, saved.Collection)
 	switch {
 	case err != nil:
@@ -90,7 +93,7 @@ func linksTo(ctx context.Context, c *client.Client, saved api.Crawl) (links []st
 		outcome = &failure{errors.New("the pages were fetched with secrets, so their links do not work yet"), exitFailure,
 			"An admin who has looked at them can publish them: fairshare release " + saved.ID}
 	}
-	for _, seed := range saved.Seeds {
+	for _, seed := range seeds {
 		url, _ := crawl.ParseSeed(seed) // The cluster has taken it.
 		tried := []string{url}
 		if crawl.IsBareName(seed) {

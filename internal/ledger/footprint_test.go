@@ -24,11 +24,11 @@ func TestTenantCannotFillTheLedgerWithSuspendedCrawls(t *testing.T) {
 			if errors.Is(err, ledger.ErrRefused) {
 				break
 			}
-			if ids = append(ids, must(l.Suspend(c.ctx, ledger.OwnWork, must(submitted, err).ID, "")).ID); len(ids) > 256 {
-				c.Fatal("it keeps more than 256 MiB")
+			if ids = append(ids, must(l.Suspend(c.ctx, ledger.OwnWork, must(submitted, err).ID, "")).ID); len(ids) > 52 {
+				c.Fatal("five copies of its seeds take more than 256 MiB")
 			}
 		}
-		if len(ids) < 250 {
+		if len(ids) < 50 {
 			c.Errorf("it was refused after %d MiB", len(ids))
 		}
 		c.submit("neighbour")

@@ -23,6 +23,9 @@ func BeginRead(l *Ledger, shown rules.Shown) PendingRead {
 	return r
 }
 
+// Prolong has Confirm count from now, for a read that looks again after it has waited.
+func (r *PendingRead) Prolong() { r.began = time.Now() }
+
 func (r PendingRead) lastUnconfirmed() rules.Mark {
 	return Ask(r.ledger, (*rules.Backup).LastUnconfirmed, r.shown)
 }

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -25,7 +24,6 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/backup"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
 	"github.com/harborlight/fairshare/internal/store/storetest"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -278,13 +276,11 @@ func TestAListHasTheFinalCountsOfCrawlsThatAreCancelledWhileItWaits(t *testing.T
 			})
 		}
 		time.Sleep(delay * 3 / 2)
-		var breach error
 		for _, listed := range o.want(200, "library", "GET /v1/crawls", "")["crawls"].([]any) {
 			if c := listed.(map[string]any); c["state"] == "cancelled" && c["progress"].(map[string]any)["saved"] != 1.0 {
-				breach = fmt.Errorf("a crawl that was cancelled with one page has %v", c["progress"])
+				t.Errorf("a crawl that was cancelled with one page has %v", c["progress"])
 			}
 		}
-		knownbug.Shows(t, "2046", breach)
 	})
 }
 
@@ -408,5 +404,19 @@ func TestAfterTwoMinutesWithoutTheStoreOnlyStopsAndTheOperatorsViewGoOn(t *testi
 		if state := o.want(200, "library", "GET "+crawl, "")["state"]; state != "cancelled" {
 			t.Errorf("the crawl is %s", state)
 		}
+	})
+}
+
+func TestTheOperatorsReadOfACrawlWaitsOnlyForItsTenantsChanges(t *testing.T) {
+	simulateOutage(t, func(o *outage) {
+		own, other := o.submit(), o.want(201, "museum", "POST /v1/crawls", someCrawl)["id"].(string)
+		o.setStore(io.ErrClosedPipe)
+		o.unconfirmed("operator", "PATCH /v1/tenants/library", `{"max_weight": 2}`) // It may alter each crawl of that tenant.
+		began := time.Now()
+		if o.want(200, "operator", "GET /v1/crawls/"+other, ""); time.Since(began) > 0 {
+			t.Errorf("it waited for %v", time.Since(began))
+		}
+		o.unconfirmed("operator", "GET /v1/crawls/"+own, "")
+		o.unconfirmed("operator", "GET /v1/crawls", "")
 	})
 }

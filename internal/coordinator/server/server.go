@@ -108,7 +108,7 @@ func New(cfg Config) *Server {
 		Links: public.ReplayLinks{Origin: cfg.Public, Secret: cfg.Secret, OperatorToken: cfg.OperatorToken},
 	})
 	s.router = httpapi.Config{
-		Ledger: cfg.Ledger, CheckContact: cfg.CheckContact, Limiters: limiters, Problems: problems, Crawls: s.Crawls,
+		Ledger: cfg.Ledger, CheckContact: cfg.CheckContact, Limiters: limiters, Problems: problems, Crawls: s.Crawls, TenantOf: finder.TenantOf,
 		Authenticator: httpapi.Tokens{Ledger: cfg.Ledger, Links: links, OperatorToken: cmp.Or(cfg.OperatorToken, cfg.Secret)},
 	}
 	return s

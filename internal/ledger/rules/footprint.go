@@ -36,10 +36,12 @@ const (
 	bytesPerListRef = 128
 	bytesPerRequest = 128     // so a tenant may use two million idempotency keys a day
 	bytesPerCrawl   = 1 << 10 // apart from its spec and seeds
+	// A coordinator keeps a value in its mirror, in etcd's mapped file and in raft's log, and twice more while it makes a snapshot.
+	copiesPerValue = 5
 )
 
 var errTenantFull = fmt.Errorf("%w: the tenant's crawls and its last day's idempotency keys take all of its %d MiB of the ledger; "+
-	"delete some, or wait until those that have ended move to the store",
+	"delete some, wait until those that have ended move to the store, or give long seeds as a seed list",
 	ErrRefused, maxTenantBytes>>20)
 
 // countCrawl adds a crawl to its tenant's bytes, or with a sign of -1 takes it away.
@@ -47,7 +49,9 @@ func (s *footprints) countCrawl(c *crawlState, sign int) {
 	if c.record == nil {
 		return
 	}
-	s.byTenant[c.record.Tenant] += sign * (bytesPerCrawl + len(c.record.Spec) + SeedBytes(c.seeds) + len(c.record.Lists)*bytesPerListRef)
+	size := len(c.record.Spec) + SeedBytes(c.seeds) + len(c.record.Lists)*bytesPerListRef
+	copies := (copiesPerValue - 1) * max(0, size-bytesPerCrawl) // An ordinary crawl pays for none, so that a full queue of those fits.
+	s.byTenant[c.record.Tenant] += sign * (bytesPerCrawl + size + copies)
 }
 
 // check refuses to let a full tenant grow. Writes in flight may pass the bound by a little.

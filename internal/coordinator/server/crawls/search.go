@@ -48,7 +48,7 @@ func (s *Service) Search(ctx context.Context, caller httpapi.Caller, query api.C
 		s.cfg.Limiters.Charge(caller.Tenant, httpapi.Reads, found.Searched/crawlsPerCall)
 	}
 	crawls, next := found.Crawls, found.Next
-	s.cfg.Owned.ConfirmShown(ctx, crawls...)
+	crawls = s.cfg.Owned.ConfirmShown(ctx, crawls...)
 	page, size := api.CrawlPage{Crawls: make([]api.Crawl, 0, len(crawls)), Next: httpapi.Optional(next)}, 0
 	for i, c := range crawls {
 		if size > httpapi.MaxPageBytes {

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"sync/atomic"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -51,14 +50,45 @@ func tenantShown(r *http.Request, caller Caller) string {
 	return caller.ListsFor(r.URL.Query().Get("tenant"))
 }
 
-type againKey struct{}
-
-// ReadAgain is for a handler whose answer will be out of date once the store has the changes that it shows.
-// If the store confirms those in time, the handler is called once more. Outside a read, ReadAgain does nothing.
-func ReadAgain(ctx context.Context) {
-	if again, ok := ctx.Value(againKey{}).(*atomic.Bool); ok {
-		again.Store(true)
+// narrow returns what a read shows, given that the operator's read of one crawl shows no more than its tenant's would.
+func (router *Router) narrow(ctx context.Context, caller Caller, shown rules.Shown) rules.Shown {
+	if shown.Tenant != "" || len(shown.Subjects) != 1 || router.cfg.TenantOf == nil {
+		return shown
 	}
+	if s := shown.Subjects[0]; s.Name != "" && (s.Topic == rules.TopicCrawls || s.Topic == rules.TopicArchives) {
+		shown.Tenant = router.cfg.TenantOf(ctx, caller, s.Name)
+	}
+	return shown
+}
+
+// A pendingRead is one run of a read's handler.
+type pendingRead struct {
+	leave func() // as in its admission
+	read  ledger.PendingRead
+	doubt error // of the first wait that has failed
+}
+
+type pendingKey struct{}
+
+// confirm waits until the store has all that has been read so far. Whatever is read later needs another call.
+func (p *pendingRead) confirm(ctx context.Context, beforeWaiting func()) error {
+	if p.doubt == nil {
+		ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+		defer cancel()
+		p.doubt = p.read.Confirm(ctx, beforeWaiting)
+	}
+	return p.doubt
+}
+
+// AwaitShown is for a handler that has read something which will be out of date once the store has the changes that it shows.
+// It waits for that, and reports whether the handler should look again. If the wait fails, so does the read. Outside a read it does nothing.
+func AwaitShown(ctx context.Context) bool {
+	p, ok := ctx.Value(pendingKey{}).(*pendingRead)
+	if !ok || p.confirm(ctx, p.leave) != nil {
+		return false
+	}
+	p.read.Prolong()
+	return true
 }
 
 // confirmedRead wraps the handler of a route that changes nothing.
@@ -66,11 +96,9 @@ func confirmedRead[I, O any](router *Router, rt Route, handler func(context.Cont
 	_, streams := any(new(O)).(*huma.StreamResponse)
 	once := func(ctx context.Context, caller Caller, in *I) (*O, error) {
 		admitted := ctx.Value(admissionKey{}).(admission)
-		read := ledger.BeginRead(router.cfg.Ledger, admitted.shown)
+		pending := &pendingRead{leave: admitted.leave, read: ledger.BeginRead(router.cfg.Ledger, router.narrow(ctx, caller, admitted.shown))}
 		confirm := func(out any, beforeWaiting func()) error {
-			ctx, cancel := context.WithTimeout(ctx, CallTimeout)
-			defer cancel()
-			err := read.Confirm(ctx, beforeWaiting)
+			err := pending.confirm(ctx, beforeWaiting)
 			if errors.Is(err, ledger.ErrUnconfirmed) {
 				return newUnconfirmedRead(out)
 			}
@@ -80,6 +108,8 @@ func confirmedRead[I, O any](router *Router, rt Route, handler func(context.Cont
 			if err := confirm(nil, func() {}); err != nil {
 				return nil, err
 			}
+		} else {
+			ctx = context.WithValue(ctx, pendingKey{}, pending)
 		}
 		out, err := handler(ctx, caller, in)
 		var answer any
@@ -95,9 +125,8 @@ func confirmedRead[I, O any](router *Router, rt Route, handler func(context.Cont
 		return out, err
 	}
 	return func(ctx context.Context, caller Caller, in *I) (*O, error) {
-		var again atomic.Bool
-		out, err := once(context.WithValue(ctx, againKey{}, &again), caller, in)
-		if (errors.Is(err, ledger.ErrBootstrapped) || err == nil && !streams && again.Load()) && rt.Upload == nil {
+		out, err := once(ctx, caller, in)
+		if errors.Is(err, ledger.ErrBootstrapped) && rt.Upload == nil {
 			return once(ctx, caller, in)
 		}
 		return out, err

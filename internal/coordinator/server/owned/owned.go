@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
@@ -29,14 +30,39 @@ func (f Finder) Crawl(ctx context.Context, caller httpapi.Caller, id string) (le
 	return f.Catalog.At(caller.Consistency).CrawlOf(ctx, caller.ListsFor(""), id)
 }
 
-// ConfirmShown has a read wait as the answer to a change does, if it shows one that the loss of disks could still undo.
-func (f Finder) ConfirmShown(ctx context.Context, crawls ...ledger.Crawl) {
-	if slices.ContainsFunc(crawls, func(c ledger.Crawl) bool { return c.Growing }) { // Users take a cancelled crawl's counts for final.
-		httpapi.ReadAgain(ctx)
+// lookupPatience bounds a lookup that can only spare a wait.
+const lookupPatience = time.Second
+
+// TenantOf returns the tenant of one of the caller's crawls, or "" if it cannot tell at once.
+func (f Finder) TenantOf(ctx context.Context, caller httpapi.Caller, id string) string {
+	c, ok := f.Ledger.CachedCrawl(id)
+	if !ok {
+		ctx, cancel := context.WithTimeout(ctx, lookupPatience)
+		defer cancel()
+		caller.Consistency = caller.Consistency.Synced() // A crawl's tenant never changes.
+		c, _ = f.Crawl(ctx, caller, id)
 	}
+	return c.Record.GetTenant()
+}
+
+// ConfirmShown has a read wait as the answer to a change does, if it shows one that the loss of disks could still undo.
+// It returns the crawls with the counts that the cancelled ones then have, since users take those for final.
+// It looks only at those again, so that further cancels can neither spoil a list nor keep it waiting.
+func (f Finder) ConfirmShown(ctx context.Context, crawls ...ledger.Crawl) []ledger.Crawl {
 	if slices.ContainsFunc(crawls, func(c ledger.Crawl) bool { return c.NotBackedUp }) {
 		f.Ledger.AllowBackup(ctx)
 	}
+	if !slices.ContainsFunc(crawls, func(c ledger.Crawl) bool { return c.Growing }) || !httpapi.AwaitShown(ctx) {
+		return crawls
+	}
+	for i, c := range crawls {
+		if !c.Growing {
+			continue
+		} else if final, ok := f.Ledger.CachedCrawl(c.ID); ok { // Or else it has been deleted.
+			crawls[i] = final
+		}
+	}
+	return crawls
 }
 
 // ErrGrowing refuses to read an archive that may still grow, although its crawl has ended.
@@ -59,8 +85,7 @@ func (f Finder) Import(ctx context.Context, caller httpapi.Caller, id string) (l
 	if errors.Is(err, ledger.ErrNoCrawl) || err == nil && !c.Spec.IsImport() {
 		return c, errNoImport
 	}
-	f.ConfirmShown(ctx, c)
-	return c, err
+	return f.ConfirmShown(ctx, c)[0], err
 }
 
 // Collection returns one of the caller's collections.
