@@ -42,6 +42,7 @@ func (p *commitLog) measureDemand(now time.Time) *wire.Demand {
 	d := &wire.Demand{
 		Crawl: p.crawl, Token: p.token, Owner: p.owner, Weight: int32(p.spec.Weight), Slots: slots, LatencyS: latency.Seconds(),
 		RestS: p.spec.Politeness.Delay().Seconds(), Pending: p.frontier.Stats().Pending,
+		Divisible: p.isDivisible(), Discovered: p.post.Seen(),
 	}
 	why := crawl.ByPoliteness
 	if limit := p.allowance.MaxSlots; limit != nil && slots >= float64(*limit) {

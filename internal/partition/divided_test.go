@@ -190,6 +190,37 @@ func TestADividedCrawlSavesWhatAnUndividedOneSaves(t *testing.T) {
 	})
 }
 
+func TestACrawlThatSplitsWhileItRunsSavesWhatAnUndividedOneSaves(t *testing.T) {
+	splits := 0
+	overSeeds(t, func(t *testing.T, seed uint64, random *rand.Rand) {
+		m := newMesh(random)
+		clear(m.guarded) // A check of cookies that a split interrupts may be saved, as after a crash.
+		run := func(parts, splits int) *dividedBench {
+			d := m.bench(t, random, parts, func(s *crawl.Spec) {
+				if s.Politeness.DelayMS = 300; seed%2 == 1 {
+					s.Scope.MaxDepth = new(2)
+				}
+			})
+			if seed/2%2 == 1 {
+				d.spec.Seeds = m.seeds[:1]
+				d.addSeeds(m.seeds[1:]...)
+			}
+			if d.splits = splits; splits > 0 && seed/4%2 == 1 {
+				d.memoryBytes = 96 << 10 // so that the frontier lies in its trees
+			}
+			d.start()
+			d.run(nil)
+			return d
+		}
+		d := run(int(seed%3), 5)
+		d.wantTheSameAs(run(0, 0))
+		splits += len(d.parts) - max(int(seed%3), 1)
+	})
+	if splits < 24 {
+		t.Errorf("there were only %d splits", splits)
+	}
+}
+
 func TestADividedCrawlWhoseScopeWidensSavesWhatItWouldHaveFromTheStart(t *testing.T) {
 	overSeeds(t, func(t *testing.T, seed uint64, random *rand.Rand) {
 		m := newMesh(random)
@@ -256,8 +287,11 @@ func TestADividedCrawlSavesExactlyMaxPagesAndLeavesRoomForEmbeds(t *testing.T) {
 	overSeeds(t, func(t *testing.T, seed uint64, random *rand.Rand) {
 		limit, parts := 1+random.Int64N(600), 1+int(seed%5)
 		d := newAlbum(t, random, parts, func(l *crawl.Limits) { l.MaxPages = &limit })
+		if seed%4 == 3 {
+			d.splits = 2
+		}
 		d.run(nil)
-		archived := d.archived()
+		archived, parts := d.archived(), len(d.parts)
 		if end := d.head.Position; end.Saved != limit || len(archived) != int(limit) || d.ending.Reason != crawl.ReasonMaxPages {
 			t.Errorf("it saved %d URLs and counted %d of %d, and ended for the reason %q", len(archived), end.Saved, limit, d.ending.Reason)
 		}

@@ -36,10 +36,12 @@ type dividedBench struct {
 	reports               int64
 	spans                 map[string][]string // the pages in each that has been read
 
-	site     func(b *bench, terms *Terms, task *wire.Task) *wire.Result
-	renderer func(terms *Terms, job *wire.RenderJob, archived map[string]int) *wire.RenderReply
-	requests map[string]int
-	crashes  bool
+	site        func(b *bench, terms *Terms, task *wire.Task) *wire.Result
+	renderer    func(terms *Terms, job *wire.RenderJob, archived map[string]int) *wire.RenderReply
+	requests    map[string]int
+	crashes     bool
+	splits      int // that are still to be ordered
+	memoryBytes int64
 }
 
 type partBench struct {
@@ -48,7 +50,7 @@ type partBench struct {
 }
 
 func newDividedBench(t *testing.T, random *rand.Rand, parts int, configure func(*crawl.Spec)) *dividedBench {
-	d := &dividedBench{t: t, random: random, store: storetest.New(), spec: crawl.DefaultSpec(), version: 1, spans: map[string][]string{}, requests: map[string]int{}}
+	d := &dividedBench{t: t, random: random, store: storetest.New(), spec: crawl.DefaultSpec(), version: 1, memoryBytes: 64 << 20, spans: map[string][]string{}, requests: map[string]int{}}
 	configure(&d.spec)
 	d.head = &wire.Head{Partition: "c", Divided: parts > 0}
 	heads, secret := []*wire.Head{d.head}, make([]byte, 16)
@@ -63,11 +65,44 @@ func newDividedBench(t *testing.T, random *rand.Rand, parts int, configure func(
 		heads = append(heads, &wire.Head{Partition: string(wire.PartID("c", i+1)), Buckets: buckets})
 	}
 	for _, head := range heads {
-		b := &bench{t: t, now: time.Now(), store: d.store, head: head, gate: gate.New(time.Now(), 1, nil, time.Time{})}
-		b.assigned, b.renderer = func() *wire.Assignment { return d.assignment(head) }, func(*wire.RenderJob) *wire.RenderReply { return nil }
-		d.parts = append(d.parts, &partBench{bench: b})
+		d.addPart(head)
 	}
 	return d
+}
+
+func (d *dividedBench) addPart(head *wire.Head) *partBench {
+	b := &bench{t: d.t, now: time.Now(), store: d.store, head: head, gate: gate.New(time.Now(), 1, nil, time.Time{})}
+	b.assigned, b.renderer = func() *wire.Assignment { return d.assignment(b.head) }, func(*wire.RenderJob) *wire.RenderReply { return nil }
+	d.parts = append(d.parts, &partBench{bench: b})
+	return d.parts[len(d.parts)-1]
+}
+
+func (d *dividedBench) open(part *partBench) {
+	part.setMemory(d.memoryBytes)
+	part.takeOver()
+	d.t.Cleanup(func() { part.p.Free(part.now) })
+}
+
+// split does to a released partition what the ledger does.
+func (d *dividedBench) split(b *partBench) {
+	at := proto.CloneOf(b.head.Position)
+	if at.Added = nil; d.root == nil {
+		d.head.Divided = true
+		b.head = &wire.Head{Partition: "c.1", Token: b.head.Token, Position: at, SealedBytes: at.ArchiveBytes, Buckets: &wire.Buckets{End: wire.AllBuckets}}
+	}
+	all := b.head.Buckets
+	at = proto.CloneOf(at)
+	at.Saved, at.Failed, at.Discovered, at.LinkedFiles, at.Tiles = 0, 0, 0, 0, 0
+	at.Skips, at.Warnings, at.Unfinished, at.Outside, at.LeftOut, at.Shallower = nil, nil, nil, nil, nil, nil
+	b.head.Buckets = &wire.Buckets{First: all.First, End: (all.First + all.End) / 2}
+	d.open(d.addPart(&wire.Head{
+		Partition: string(wire.PartID("c", len(d.parts)+1)), Token: b.head.Token, Position: at, SealedBytes: at.ArchiveBytes,
+		Buckets: &wire.Buckets{First: b.head.Buckets.End, End: all.End},
+	}))
+	b.ending, b.results = nil, nil
+	if b.takeOver(); d.root == nil {
+		d.takeOverRoot()
+	}
 }
 
 func (d *dividedBench) assignment(head *wire.Head) *wire.Assignment {
@@ -89,9 +124,7 @@ func (d *dividedBench) addSeeds(seeds ...string) {
 
 func (d *dividedBench) start() {
 	for _, part := range d.parts {
-		part.setMemory(64 << 20)
-		part.takeOver()
-		d.t.Cleanup(func() { part.p.Free(part.now) })
+		d.open(part)
 	}
 	d.takeOverRoot()
 }
@@ -166,9 +199,14 @@ func (d *dividedBench) step(b *partBench) {
 		b.takeOver()
 		b.results = nil
 	case n < 90:
-		if b.commit(); b.ending != nil && d.root != nil {
+		if b.commit(); b.ending.GetEnding() == wire.Ending_RELEASE {
+			d.split(b)
+		} else if b.ending != nil && d.root != nil {
 			d.t.Fatalf("a part has ended: %v", b.ending)
 		}
+	case n < 110 && d.splits > 0 && b.p.Demand(b.now).GetDivisible():
+		d.splits--
+		b.p.HandOver(b.now, "")
 	}
 	if d.root != nil && d.random.IntN(2) == 0 {
 		d.callRoot(b)

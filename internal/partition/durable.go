@@ -22,9 +22,9 @@ type durable interface {
 	Idle(stats frontier.Stats) bool
 }
 
-// durables lists them in the order in which they are restored. The last two may admit links, which needs the others.
+// durables lists them in the order in which they are restored. intake and carryover may admit links, which needs those before them.
 func (p *Partition) durables() []durable {
-	return []durable{&p.permits, &p.chains, &p.triage, &p.jars, &p.results, &p.division, &p.intake, &p.carryover}
+	return []durable{&p.permits, &p.chains, &p.triage, &p.jars, &p.results, &p.intake, &p.carryover, &p.division}
 }
 
 func (c *PendingCommit) isCheckpoint() bool { return c.keep == 0 }

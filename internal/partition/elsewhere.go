@@ -24,7 +24,7 @@ func (e *elsewhere) frontierPart() *frontier.Part {
 	if !e.isDivided() {
 		return nil
 	}
-	part := &frontier.Part{First: int(e.buckets.First), End: int(e.buckets.End)}
+	part := &frontier.Part{First: int(e.buckets.First), End: int(e.buckets.End), Half: e.half}
 	copy(part.Secret[:], e.buckets.Secret)
 	return part
 }

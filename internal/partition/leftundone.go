@@ -62,7 +62,7 @@ func (p *carryover) conclude() *wire.Conclusion {
 
 // pending returns how many URLs the crawl has discovered, and neither saved nor given up.
 func (p *carryover) pending() int64 {
-	return p.chains.discovered(p.frontier.Stats().Discovered) - p.counts.Saved - p.counts.Failed
+	return max(p.chains.discovered(p.frontier.Stats().Discovered)-p.counts.Saved-p.counts.Failed, 0)
 }
 
 // stoppedLinks counts what max_bytes or max_seconds keeps from being fetched: the links that are put off, but

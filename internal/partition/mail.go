@@ -88,6 +88,9 @@ func (p *division) takeMail(all []*wire.Mail) {
 				p.state.ReachedDepth = true
 				p.rereads.Note(reread.LeftOut{TooDeep: true})
 			}
+			if slices.ContainsFunc(batch.Parcels, (*wire.Parcel).GetWidened) {
+				p.rereads.SeedAdded(true)
+			}
 			p.state.Cursors[mail.From] = batch.Sequence
 			p.changes.results++
 		}

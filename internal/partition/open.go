@@ -48,7 +48,9 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 		return nil, err
 	}
 	p.commitLog.log = newLog(stored, a.Head, clock(), cfg.Logged)
-	for _, entry := range stored.Entries {
+	p.half = halfOf(a.Head, stored.Entries)
+	entries := logOf(p.half, stored.Entries)
+	for _, entry := range entries {
 		for _, seed := range entry.Seeds {
 			p.addedSeeds, p.addedSeedBytes = append(p.addedSeeds, seed), p.addedSeedBytes+len(seed)
 		}
@@ -56,15 +58,15 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 	if err := p.applyAssignment(a); err != nil {
 		return nil, err
 	}
-	if err := p.openFrontier(ctx, stored.Entries); err != nil {
+	if err := p.openFrontier(ctx, entries); err != nil {
 		return nil, err
 	}
 	if p.post = frontier.PostOf(p.frontier); p.isDivided() {
-		p.division.open(a, stored.Unsealed(a.Head))
+		p.division.open(a, entries, stored.Unsealed(a.Head))
 	}
 	for _, part := range p.durables() {
 		p.connect()
-		part.Restore(clock(), position, stored.Entries)
+		part.Restore(clock(), position, entries)
 	}
 	p.commitLog.logBytes = p.commitLog.log.size()
 	p.commitLog.chargeState()

@@ -18,6 +18,7 @@ type division struct {
 	state    *wire.PartState // uncommitted work included; nil if the crawl is not divided
 	reported *wire.PartState // as committed
 	spans    []*wire.Span    // committed, and not adopted
+	splitAt  int64           // the sequence of the commit from which this holder has narrowed it, or zero
 	mailbox  mailbox
 	grant    grant
 	answer   *wire.PartAnswer // the latest, without its mail; nil before the first
@@ -57,6 +58,7 @@ type divisionNeeds struct {
 type elsewhere struct {
 	buckets *wire.Buckets // its own; nil if it has the whole crawl
 	post    frontier.Post
+	half    frontier.Half // what a split has made of it, until its first commit as such has landed
 	others  *wire.Totals
 	settled int64 // URLs of other partitions that the crawl's archive has an outcome for
 

@@ -95,6 +95,10 @@ func (p *renderedCrawl) AdsOf(page *wire.RenderPage) (servers adservers.List, ge
 	return p.cfg.AdServers, p.intake.getsAds(rendering.Document(page))
 }
 
+func (p *renderedCrawl) Has(page *wire.RenderPage) bool {
+	return p.post.Has(rendering.Document(page).URL)
+}
+
 func (p *renderedCrawl) Prospect(name string) rendering.Prospect {
 	url, _, _ := strings.Cut(name, " ") // See index.Entry.Name.
 	if !p.post.Has(url) {

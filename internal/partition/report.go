@@ -35,7 +35,7 @@ func (p *Partition) Answered(now time.Time, answer *wire.PartAnswer) {
 
 func (p *division) report(now time.Time) *wire.PartReport {
 	r := &wire.PartReport{FirstBucket: p.buckets.First, EndBucket: p.buckets.End, Taken: maps.Clone(p.state.Cursors), Status: p.status(now)}
-	if p.committed.GetSequence() == 0 {
+	if p.reported == nil {
 		return r
 	}
 	r.Position, r.State, r.Spans = p.committed, p.reported, slices.Clone(p.spans)
@@ -65,8 +65,14 @@ func (p *division) status(now time.Time) *wire.PartStatus {
 	return s
 }
 
+// isKnown reports whether the root knows the partition with its present buckets. Until then the root's totals may
+// lack the other half of a split, and its archive the pages that the split has left to this one.
+func (p *division) isKnown() bool { return p.answer.GetAdoptedSequence() > p.splitAt }
+
 // isAdopted reports whether the crawl's archive has every URL that the partition has settled.
-func (p *division) isAdopted() bool { return p.counts.Saved+p.counts.Failed == p.adoptedURLs }
+func (p *division) isAdopted() bool {
+	return p.isKnown() && p.counts.Saved+p.counts.Failed == p.adoptedURLs
+}
 
 // isDone reports whether the root may finish the crawl at the partition's last commit. It asks for one more commit if only that is lacking.
 func (p *division) isDone(stats frontier.Stats) (done bool, reason string) {
@@ -114,8 +120,6 @@ func (p *division) hear(a *wire.PartAnswer) {
 
 // follow acts on an answer that has been heard.
 func (p *division) follow(now time.Time, a *wire.PartAnswer) {
-	p.others, p.heard = a.Others, now
-	p.allowance.hear(a.Others, a.Saved)
 	if began := now.Add(-time.Duration(a.RanMs) * time.Millisecond); began.Before(p.limits.began) {
 		p.limits.began = began // It has been without a holder for longer than the root.
 	}
@@ -131,38 +135,37 @@ func (p *division) follow(now time.Time, a *wire.PartAnswer) {
 		p.cfg.RequestCommit() // Its senders may be waiting for nothing else.
 	}
 
+	if !p.isKnown() {
+		return
+	}
+	p.others, p.heard = a.Others, now
+	p.allowance.hear(a.Others, a.Saved)
 	readable := &wire.Position{Sequence: p.answer.AdoptedSequence, ArchiveBytes: p.answer.ArchiveBytes, Saved: p.adoptedURLs}
 	p.rereads.Readable(readable)
 	p.renders.Readable(readable)
 }
 
 // open must be called before Restore, if the crawl is divided. The spans are those that the log has.
-func (p *division) open(a *wire.Assignment, spans []*wire.Span) {
-	p.state, p.spans, p.adoptedBytes = &wire.PartState{LimitVersion: a.LimitVersion}, spans, a.Head.SealedBytes
-}
-
-func (p *division) Restore(_ time.Time, position *wire.Position, log []*wire.LogEntry) {
-	if !p.isDivided() {
-		return
+func (p *division) open(a *wire.Assignment, log []*wire.LogEntry, spans []*wire.Span) {
+	p.state, p.spans, p.adoptedBytes = stateOf(a, log), spans, a.Head.SealedBytes
+	if p.half != frontier.NotSplit {
+		p.splitAt = a.Head.Position.Sequence
+	} else if len(log) > 0 {
+		p.reported = stateIn(log)
 	}
-	limitVersion := p.state.LimitVersion
-	for _, entry := range log {
-		if entry.Part != nil {
-			p.reported, p.state = entry.Part, proto.CloneOf(entry.Part)
-		}
-		for _, batch := range entry.Outbox {
-			p.mailbox.add(batch)
-		}
-	}
-	if p.state.Cursors == nil {
-		p.state.Cursors = map[int32]int64{}
-	}
-	if p.reported == nil || p.state.LimitVersion != limitVersion { // The root grants nothing until it has seen this commit.
-		p.state.LimitVersion, p.state.SavedBefore, p.state.Returned = limitVersion, position.GetSaved(), 0
+	if !proto.Equal(p.state, p.reported) { // The root grants nothing until it has seen this commit.
 		p.changes.results++
 		p.cfg.RequestCommit()
 	}
 	p.applyGrant()
+}
+
+func (p *division) Restore(_ time.Time, _ *wire.Position, log []*wire.LogEntry) {
+	for _, entry := range log {
+		for _, batch := range entry.Outbox {
+			p.mailbox.add(batch)
+		}
+	}
 	p.noteUnconfirmed()
 }
 
@@ -173,6 +176,9 @@ func (p *division) Take(c *PendingCommit) {
 	parcels := c.frontier.Parcels
 	if p.rereads.ReachedDepth() && !p.state.ReachedDepth {
 		p.state.ReachedDepth, parcels = true, append(parcels, &wire.Parcel{Bucket: frontier.EveryBucket, ReachedDepth: true})
+	}
+	if c.frontier.Widened && c.sweep.GetWidened() { // The pages whose links it has refused may be any partition's.
+		parcels = append(parcels, &wire.Parcel{Bucket: frontier.EveryBucket, Widened: true})
 	}
 	if len(parcels) > 0 {
 		batch := &wire.Batch{Sequence: p.committed.GetSequence() + 1, Parcels: parcels}
@@ -196,7 +202,7 @@ func (p *division) Idle(frontier.Stats) bool { return true }
 // landed takes a commit that the ledger has accepted.
 func (p *division) landed(c *PendingCommit) {
 	if c.part != nil {
-		p.reported, p.spans = c.part, append(p.spans, c.added...)
+		p.reported, p.spans, p.half = c.part, append(p.spans, c.added...), frontier.NotSplit
 		p.noteUnconfirmed()
 	}
 }

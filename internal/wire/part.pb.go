@@ -193,6 +193,7 @@ type Parcel struct {
 	Links         int64                  `protobuf:"varint,3,opt,name=links,proto3" json:"links,omitempty"`
 	Embeds        int64                  `protobuf:"varint,4,opt,name=embeds,proto3" json:"embeds,omitempty"`                                 // among those
 	ReachedDepth  bool                   `protobuf:"varint,5,opt,name=reached_depth,json=reachedDepth,proto3" json:"reached_depth,omitempty"` // in place of data: some page lies at max_depth, so every part must mind shorter ways
+	Widened       bool                   `protobuf:"varint,6,opt,name=widened,proto3" json:"widened,omitempty"`                               // likewise: the scope has grown, and the links that it had left out were not kept
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +263,13 @@ func (x *Parcel) GetReachedDepth() bool {
 	return false
 }
 
+func (x *Parcel) GetWidened() bool {
+	if x != nil {
+		return x.Widened
+	}
+	return false
+}
+
 var File_part_proto protoreflect.FileDescriptor
 
 const file_part_proto_rawDesc = "" +
@@ -285,13 +293,14 @@ const file_part_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"P\n" +
 	"\x05Batch\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12+\n" +
-	"\aparcels\x18\x02 \x03(\v2\x11.fairshare.ParcelR\aparcels\"\x87\x01\n" +
+	"\aparcels\x18\x02 \x03(\v2\x11.fairshare.ParcelR\aparcels\"\xa1\x01\n" +
 	"\x06Parcel\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\x11R\x06bucket\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x14\n" +
 	"\x05links\x18\x03 \x01(\x03R\x05links\x12\x16\n" +
 	"\x06embeds\x18\x04 \x01(\x03R\x06embeds\x12#\n" +
-	"\rreached_depth\x18\x05 \x01(\bR\freachedDepthB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
+	"\rreached_depth\x18\x05 \x01(\bR\freachedDepth\x12\x18\n" +
+	"\awidened\x18\x06 \x01(\bR\awidenedB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
 
 var (
 	file_part_proto_rawDescOnce sync.Once

@@ -354,7 +354,7 @@ func (f *Frontier) done(item Item) {
 	}
 	f.count(&item, -1)
 	if item.embed {
-		f.embeds--
+		f.embeds = max(f.embeds-1, 0) // A split may have missed some.
 	}
 	if h.isReal() {
 		f.taken--

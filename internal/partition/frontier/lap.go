@@ -166,7 +166,8 @@ func (s *sieve) admitCandidates(j *job, found *candidates) error {
 		if d.bad {
 			return errMalformedLinks
 		}
-		if a, adds := s.hasher.decide(ownLink(linkKind(kind), &e), v); adds {
+		l := ownLink(linkKind(kind), &e)
+		if a, adds := s.hasher.decide(l, v); adds && !s.hasher.isForeign(s.cfg.Part, l) {
 			admissions = append(admissions, a)
 		}
 	}

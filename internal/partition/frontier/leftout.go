@@ -43,7 +43,7 @@ func (l *leftOut) note(a admission) {
 		// The last place is for the latest, since those that come early are the likeliest to be regained.
 		l.examples = append(slices.Clip(l.examples[:min(len(l.examples), maxExamples-1)]), a.tooDeep)
 	case a.regained:
-		l.count--
+		l.count = max(l.count-1, 0) // The other half of a split may have counted it.
 		l.examples = slices.DeleteFunc(slices.Clone(l.examples), func(url string) bool { return url == a.item.URL })
 	}
 }

@@ -213,6 +213,9 @@ func (m merge) mover(j *job, b *builder, inputs cursors) func(least *cursor) err
 		}
 	}
 	return func(c *cursor) error {
+		if m.kind == seenTree && !j.f.cfg.Part.has(c.key.bucket()) {
+			return c.next() // It is left over from a split.
+		}
 		if b.table.records == 0 || c.key != b.table.last { // Only filed and kept links repeat, and URLs that format 10 numbered twice.
 			b.add(c.key, c.value)
 		}

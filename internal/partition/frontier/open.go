@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -12,7 +13,7 @@ import (
 )
 
 // Open returns the frontier that a checkpoint and the changes after it describe.
-// Empty changes are skipped. It reads nothing from the store: a small frontier's
+// Empty changes are skipped. Unless it has been split, it reads nothing from the store: a small frontier's
 // URLs can be taken at once, and so can the front of a spilled one, which calls Wake when it has more.
 func Open(ctx context.Context, cfg Config, checkpoint []byte, changes [][]byte) (*Frontier, error) {
 	f, spilled, err := decode(ctx, cfg, checkpoint, changes)
@@ -24,7 +25,21 @@ func Open(ctx context.Context, cfg Config, checkpoint []byte, changes [][]byte) 
 		return nil, fmt.Errorf("%w: the front of its queue is malformed", ErrDamaged)
 	}
 	f.resetDelta()
+	var again []*Item
+	if cfg.Part != nil && cfg.Part.Half != NotSplit {
+		if again, err = f.narrow(ctx); err != nil {
+			f.cfg.Pool.cache.dropAll(f, false)
+			return nil, err
+		}
+		front = slices.DeleteFunc(front, func(h hostFront) bool { return f.hosts[h.id] == nil })
+		f.delta.needCheckpoint = true
+	}
 	f.locked(func() {
+		defer func() {
+			for _, item := range again {
+				f.queueAgain(item.Entry, item.Again)
+			}
+		}()
 		if spilled {
 			f.startupEnds, f.backlog.inherited = time.Now().Add(startupPeriod), f.backlog.links
 			f.window.newEmbeds, f.rescue.due = f.embeds, true

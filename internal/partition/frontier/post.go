@@ -25,6 +25,7 @@ const EveryBucket = -1
 type Part struct {
 	Secret     [16]byte
 	First, End int
+	Half       Half // for Open: see narrow.go
 }
 
 // has is true of every bucket if there is no part.

@@ -302,6 +302,10 @@ func (s *sieve) admitBatch(j *job, batch []*block, found *findings, fromBacklog 
 		var targets []Target
 		var deadEnds []string
 		err := s.visit(j, b, func(l link) {
+			if s.hasher.isForeign(s.cfg.Part, l) {
+				position++
+				return
+			}
 			if found.verdicts[position]&outOfScope != 0 && l.from.MayLose(l.Link) {
 				kept, leftOutside = s.keep(kept, l), leftOutside || l.kind != tooDeep
 			}

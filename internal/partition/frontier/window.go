@@ -119,7 +119,7 @@ func (f *Frontier) Readmit(host string) {
 func (f *Frontier) AllReported() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.window.isLoaded() && len(f.window.changed) == 0 && f.unsieved() == 0 && f.lists.unread() == nil
+	return f.window.isLoaded() && len(f.window.changed)+len(f.rescue.items) == 0 && f.unsieved() == 0 && f.lists.unread() == nil
 }
 
 func (w *window) isLoaded() bool { return len(w.low) == 0 && !w.loading && w.waiting == 0 }

@@ -49,6 +49,8 @@ type Crawl interface {
 	NewJob() *wire.RenderJob
 	// AdsOf reports whether a page gets its advertising, and which servers count as such.
 	AdsOf(page *wire.RenderPage) (servers adservers.List, gets bool)
+	// Has is false of a page that a split has left to the other half.
+	Has(page *wire.RenderPage) bool
 	// Prospect says what can be expected of a URL that a page has missed.
 	Prospect(url string) Prospect
 	// AddFinds takes a reply's links into the frontier, and returns how many of them are new.

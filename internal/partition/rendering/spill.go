@@ -198,7 +198,7 @@ func (q *Queue) takeBack(c *Commit) {
 		q.crawl.Warn(crawl.WarnNotRendered, int64(lost), q.spill.example)
 	}
 	for _, page := range slices.Backward(c.read) {
-		if q.Awaits(page.Url) {
+		if q.Awaits(page.Url) || !q.crawl.Has(page) {
 			continue
 		}
 		q.bytes += awaitingBytes(page)

@@ -27,9 +27,9 @@ func digest(url string) uint64 {
 	return h.Sum64()
 }
 
-// Open returns the queue that a log holds.
+// Open returns the queue that a log holds. It sends no page before Readable is called.
 func Open(c Crawl, account *memory.Account, log []*wire.LogEntry) *Queue {
-	q := &Queue{crawl: c, account: account, memory: account.Charge(memory.State, 0)}
+	q := &Queue{crawl: c, account: account, memory: account.Charge(memory.State, 0), readableURLs: -1}
 	q.stored = stored{pages: map[uint64]*wire.RenderPage{}, routes: map[uint64]bool{}, changes: &wire.Renders{}}
 	q.tried = map[uint64]bool{}
 	q.restoreClasses(log)
@@ -49,6 +49,9 @@ func Open(c Crawl, account *memory.Account, log []*wire.LogEntry) *Queue {
 	}
 	slices.SortStableFunc(order, func(a, b *wire.RenderPage) int { return len(b.Missed) - len(a.Missed) }) // those that were open go on
 	for _, page := range order {
+		if !c.Has(page) {
+			delete(q.pages, digest(page.Url))
+		}
 		if failpoint.On("forget-open-pages") && q.pages[digest(page.Url)] == page && page.Steps > 0 {
 			delete(q.pages, digest(page.Url))
 		}

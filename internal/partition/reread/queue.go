@@ -60,10 +60,11 @@ type Progress struct {
 
 // A Queue is one partition's pages to be read again. It has one job at a time.
 type Queue struct {
-	frontier  *frontier.Frontier
-	committed *wire.Position
-	hand      []*frontier.Item
-	job       *Job
+	frontier   *frontier.Frontier
+	committed  *wire.Position
+	isReadable bool // see Readable
+	hand       []*frontier.Item
+	job        *Job
 
 	rest      time.Duration
 	restEnds  time.Time // a crawl that has nothing else to do need not wait for this
@@ -129,7 +130,7 @@ func (q *Queue) Next(now time.Time, progress Progress) (*Job, time.Time) {
 	if q.Idle(stats) {
 		return nil, time.Time{}
 	}
-	if q.Fill(); q.job != nil {
+	if q.Fill(); q.job != nil || !q.isReadable {
 		return nil, time.Time{}
 	}
 	if now.Before(q.notBefore) {

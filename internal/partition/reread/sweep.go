@@ -165,7 +165,7 @@ func (q *Queue) Take(sequence int64, checkpoint bool) *wire.Sweep {
 
 // Readable tells the queue what can be read by now. A sweep must reach the end of the commit in which the scope widened.
 func (q *Queue) Readable(position *wire.Position) {
-	q.committed = position
+	q.committed, q.isReadable = position, true
 	if s := &q.sweep; s.committing && position.GetSequence() >= s.widenedIn {
 		s.NextUntil = position.GetArchiveBytes()
 		s.committing, s.changed = false, true
