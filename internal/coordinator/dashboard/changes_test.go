@@ -113,7 +113,7 @@ func TestAnEditorReadsChangesAndIgnoresAClock(t *testing.T) {
 	b.press("Follow…")
 	b.look("feed")
 	request := must(http.NewRequest(http.MethodGet, b.value("Feed"), nil))
-	request.Header.Set("Authorization", "Bearer "+g.Token)
+	request.SetBasicAuth("anyone", g.Token)
 	wantFeed(t, request)
 	b.press("Done")
 

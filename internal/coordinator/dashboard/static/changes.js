@@ -63,7 +63,8 @@ export async function changesPage(main, context) {
       h("div", { class: "actions" },
         h("button", { onclick: () => showFeed(collection, asked) }, "Follow…"),
         mayAddTo(collection, me) && h("button", { onclick: () => editWatch(place, () => filters.requestSubmit()) }, "What counts…"))),
-    h("div", { class: "card" }, filters), results);
+    h("div", { class: "card" }, filters), results,
+    h("p", { class: "hint" }, "An edit is noticed only when a crawl fetches the page again. A watch of the news fetches each article once, unless you set its “Hours until a page is fetched again”."));
   filters.requestSubmit();
 }
 
@@ -82,7 +83,7 @@ function showFeed({ name, public_url }, { kind, site }) {
     public_url
       ? copyField("Feed", public_url + feed, "Give this Atom feed to a feed reader. It needs no token, and has only what the public may see.")
       : copyField("Feed", location.origin + path`/v1/collections/${name}` + feed,
-        "This collection has no public address, so a feed reader must send a token, in the header “Authorization: Bearer TOKEN”. A reader’s token will do."),
+        "This collection has no public address, so your feed reader must sign in. Give it any user name, and a reader’s token as the password."),
     h("p", {}, "To tell another program at once, an admin can add a webhook for changed pages."));
 }
 
