@@ -3,6 +3,7 @@ package faulttest
 // These tests divide every crawl, whatever FAIRSHARE_PARTS says. The judges are those of all other crawls.
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"slices"
@@ -182,6 +183,39 @@ func TestACancelledDividedCrawlHasCountedTheLinksInItsMail(t *testing.T) {
 		began := r.now()
 		if r.users[0].cancel(); r.now()-began > 4*second {
 			r.breach("the cancel took %v", r.now()-began)
+		}
+		r.awaitCrawls()
+	})
+}
+
+func TestALostRootStopsTheCountsBrieflyAndTheCrawlEndsSoonAfterItsLastPage(t *testing.T) {
+	t.Parallel()
+	const within = 5 * second
+	noDeadHosts := func(r *run) {
+		oneSlowGiant(r)
+		r.users[0].spec.Scope.Exclude, r.users[0].emptied = []string{"//dead"}, true // so the judge misses no URL; other tests do
+	}
+	forDividedSeeds(t, max(1, seeds(t)/12), someParts(), noDeadHosts, func(r *run, d *dice) {
+		u := r.users[0]
+		r.sleep(d.between(20*second, 25*second))
+		root := r.heads.holders(u.crawlID(), false)[0]
+		r.during("the root's holder dies", func() {
+			r.process(root).kill()
+			lost := r.now()
+			r.sleep(second) // Its last commit may still land.
+			for before := u.saved(); u.saved() == before && r.sleep(50*ms); {
+			}
+			if t.Logf("the counts stood for %v", r.now()-lost); r.now()-lost > within {
+				r.breach("the counts stood for %v", r.now()-lost)
+			}
+			r.start(root)
+		})
+		for !must(insist(r.cluster, u.status)).State.Ended() && r.sleep(50*ms) {
+		}
+		log := r.web.requests()
+		late := r.now() - slices.MaxFunc(log, func(a, b request) int { return cmp.Compare(a.end, b.end) }).end
+		if t.Logf("it ended %v after its last page", late); late > within {
+			r.breach("it ended %v after its last page", late)
 		}
 		r.awaitCrawls()
 	})

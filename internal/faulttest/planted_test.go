@@ -57,6 +57,8 @@ func plantedBugs() map[string][]string {
 		"a partition is loaded under a token of an earlier epoch":   {"load-inherited"},
 		"a holder goes on from a head that lacks a seal":            {"ignore-lost-seal"},
 		"revisions fall when the coordinators return on old disks":  {"falling-revisions"},
+		"a root finishes while mail is on its way":                  {"finish-before-mail"},
+		"a root confirms and grants what it has not committed":      {"uncommitted-answer"},
 		"leases expire early":                                       {"early-expiry"},
 		"a beat that one coordinator has answered counts":           {"beat-without-quorum"},
 		"one coordinator's word ends a short lease":                 {"expiry-without-quorum"},

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -115,7 +116,7 @@ func (r *Root) isDone() bool {
 		return false
 	}
 	_, underWay := r.mailUnderWay()
-	return !underWay
+	return !underWay || failpoint.On("finish-before-mail")
 }
 
 func (r *Root) finishReason() string {

@@ -26,6 +26,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -221,6 +222,9 @@ func (r *Root) Answer(report *wire.PartReport) *wire.PartAnswer {
 		return answer
 	}
 	answer.Others.ArchiveBytes -= p.adopted.Position.ArchiveBytes
+	if failpoint.On("uncommitted-answer") {
+		p.committed = p.adopted
+	}
 	at := p.committed.GetPosition()
 	answer.AdoptedSequence, answer.AdoptedBytes, answer.AdoptedSettled = at.GetSequence(), at.GetArchiveBytes(), at.GetSaved()+at.GetFailed()
 	answer.Granted, answer.LimitVersion, answer.Short = p.committed.GetGranted(), p.committed.GetState().GetLimitVersion(), r.isShort()
