@@ -40,8 +40,9 @@ The plan was that the ledger checks whether an adopted object is one that a part
 - **A restore** gives every head of a divided crawl a new token. At first only a commit that caught up was to be rejected. But an idle holder makes no commit, and would have answered from memory that is ahead of the ledger.
 - **A cancel** leaves links in the mail, and pages that the root has not adopted. No frontier has those, so the collection's backlog marks the crawl as unlisted, and a watch searches its pages.
 - **A crawl that deduplicates against its collection** holds deleted crawls of that collection until it ends. A whole crawl frees them by getting a new holder. A part may have committed a need that the root has yet to adopt, so that is not enough here.
-- **A part's new token is shown before the root has adopted all that the last holder committed.** To wait for that, the root's head would need a sequence for each part. The manual says so instead.
+- **A suspension** settles each part's log too, or every part would keep some shared packs alive for months. The root's position says how much of each part it has adopted, so the ledger can let a resting part's last spans go.
 
 ## Wrong guesses
+- That a part's new token could be shown as soon as the backup has it. With every crawl of `mixed-storm` divided, the audit found 16 times that a replaced holder's pages were counted after its successor had appeared. From outside that looks like a write under an old lease. A part's head now lists its former holders, and the new one is shown once the root has adopted what those committed.
 - That the parts' heads could go when the crawl ends. The backlog reads their frontiers, and the collector must keep their packs until the root's log is dropped. They go with that, and the root's head keeps their last tokens.
 - That a worker's commits are independent. A part that pauses or splits writes the root's head, and etcd refuses a transaction that writes a key twice. Such a commit waits for the next decision.

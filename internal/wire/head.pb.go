@@ -215,6 +215,7 @@ type Head struct {
 	Divided         bool                   `protobuf:"varint,270,opt,name=divided,proto3" json:"divided,omitempty"`                                       // the partition is the root of a divided crawl
 	Buckets         *Buckets               `protobuf:"bytes,271,opt,name=buckets,proto3" json:"buckets,omitempty"`                                        // the partition is a part, and owns these. Its sealed_bytes are those that the root has confirmed
 	PartTokens      []int64                `protobuf:"varint,272,rep,packed,name=part_tokens,json=partTokens,proto3" json:"part_tokens,omitempty"`        // in a root, once the crawl has ended and its parts' heads are gone: their last, in order
+	Formers         []*FormerHolder        `protobuf:"bytes,273,rep,name=formers,proto3" json:"formers,omitempty"`                                        // of a part, oldest first: those whose records the root may have yet to adopt
 	// Only format 6 wrote this. Each bootstrap drops it.
 	Witnessed     *Head `protobuf:"bytes,40,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -384,11 +385,71 @@ func (x *Head) GetPartTokens() []int64 {
 	return nil
 }
 
+func (x *Head) GetFormers() []*FormerHolder {
+	if x != nil {
+		return x.Formers
+	}
+	return nil
+}
+
 func (x *Head) GetWitnessed() *Head {
 	if x != nil {
 		return x.Witnessed
 	}
 	return nil
+}
+
+// A FormerHolder has committed a part's archive up to a length.
+type FormerHolder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         int64                  `protobuf:"varint,1,opt,name=token,proto3" json:"token,omitempty"`
+	ArchiveBytes  int64                  `protobuf:"varint,2,opt,name=archive_bytes,json=archiveBytes,proto3" json:"archive_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerHolder) Reset() {
+	*x = FormerHolder{}
+	mi := &file_head_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerHolder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerHolder) ProtoMessage() {}
+
+func (x *FormerHolder) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerHolder.ProtoReflect.Descriptor instead.
+func (*FormerHolder) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FormerHolder) GetToken() int64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *FormerHolder) GetArchiveBytes() int64 {
+	if x != nil {
+		return x.ArchiveBytes
+	}
+	return 0
 }
 
 // Buckets are a range of the AllBuckets that registered domains fall into.
@@ -403,7 +464,7 @@ type Buckets struct {
 
 func (x *Buckets) Reset() {
 	*x = Buckets{}
-	mi := &file_head_proto_msgTypes[2]
+	mi := &file_head_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +476,7 @@ func (x *Buckets) String() string {
 func (*Buckets) ProtoMessage() {}
 
 func (x *Buckets) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[2]
+	mi := &file_head_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +489,7 @@ func (x *Buckets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Buckets.ProtoReflect.Descriptor instead.
 func (*Buckets) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{2}
+	return file_head_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Buckets) GetFirst() int32 {
@@ -464,7 +525,7 @@ type Conclusion struct {
 
 func (x *Conclusion) Reset() {
 	*x = Conclusion{}
-	mi := &file_head_proto_msgTypes[3]
+	mi := &file_head_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +537,7 @@ func (x *Conclusion) String() string {
 func (*Conclusion) ProtoMessage() {}
 
 func (x *Conclusion) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[3]
+	mi := &file_head_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +550,7 @@ func (x *Conclusion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conclusion.ProtoReflect.Descriptor instead.
 func (*Conclusion) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{3}
+	return file_head_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Conclusion) GetSkips() map[string]int64 {
@@ -519,7 +580,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_head_proto_msgTypes[4]
+	mi := &file_head_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +592,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[4]
+	mi := &file_head_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +605,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{4}
+	return file_head_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Gap) GetStart() int64 {
@@ -585,7 +646,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_head_proto_msgTypes[5]
+	mi := &file_head_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +658,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[5]
+	mi := &file_head_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +671,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{5}
+	return file_head_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Losses) GetPoints() int32 {
@@ -714,7 +775,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_head_proto_msgTypes[6]
+	mi := &file_head_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +787,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[6]
+	mi := &file_head_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +800,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{6}
+	return file_head_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Position) GetSequence() int64 {
@@ -988,7 +1049,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_head_proto_msgTypes[7]
+	mi := &file_head_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1061,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[7]
+	mi := &file_head_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1074,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{7}
+	return file_head_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Import) GetList() *Ref {
@@ -1118,7 +1179,7 @@ type ImportList struct {
 
 func (x *ImportList) Reset() {
 	*x = ImportList{}
-	mi := &file_head_proto_msgTypes[8]
+	mi := &file_head_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1191,7 @@ func (x *ImportList) String() string {
 func (*ImportList) ProtoMessage() {}
 
 func (x *ImportList) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[8]
+	mi := &file_head_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1204,7 @@ func (x *ImportList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportList.ProtoReflect.Descriptor instead.
 func (*ImportList) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{8}
+	return file_head_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ImportList) GetPages() []*Ref {
@@ -1183,7 +1244,7 @@ type ImportFile struct {
 
 func (x *ImportFile) Reset() {
 	*x = ImportFile{}
-	mi := &file_head_proto_msgTypes[9]
+	mi := &file_head_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1256,7 @@ func (x *ImportFile) String() string {
 func (*ImportFile) ProtoMessage() {}
 
 func (x *ImportFile) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[9]
+	mi := &file_head_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1269,7 @@ func (x *ImportFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportFile.ProtoReflect.Descriptor instead.
 func (*ImportFile) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{9}
+	return file_head_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ImportFile) GetNumber() int64 {
@@ -1327,7 +1388,7 @@ type ImportRange struct {
 
 func (x *ImportRange) Reset() {
 	*x = ImportRange{}
-	mi := &file_head_proto_msgTypes[10]
+	mi := &file_head_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1400,7 @@ func (x *ImportRange) String() string {
 func (*ImportRange) ProtoMessage() {}
 
 func (x *ImportRange) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[10]
+	mi := &file_head_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1413,7 @@ func (x *ImportRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRange.ProtoReflect.Descriptor instead.
 func (*ImportRange) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{10}
+	return file_head_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ImportRange) GetAfter() *ImportCursor {
@@ -1382,7 +1443,7 @@ type ImportCursor struct {
 
 func (x *ImportCursor) Reset() {
 	*x = ImportCursor{}
-	mi := &file_head_proto_msgTypes[11]
+	mi := &file_head_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1455,7 @@ func (x *ImportCursor) String() string {
 func (*ImportCursor) ProtoMessage() {}
 
 func (x *ImportCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[11]
+	mi := &file_head_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1468,7 @@ func (x *ImportCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportCursor.ProtoReflect.Descriptor instead.
 func (*ImportCursor) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{11}
+	return file_head_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ImportCursor) GetPart() int64 {
@@ -1452,7 +1513,7 @@ type Need struct {
 
 func (x *Need) Reset() {
 	*x = Need{}
-	mi := &file_head_proto_msgTypes[12]
+	mi := &file_head_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1525,7 @@ func (x *Need) String() string {
 func (*Need) ProtoMessage() {}
 
 func (x *Need) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[12]
+	mi := &file_head_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1538,7 @@ func (x *Need) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Need.ProtoReflect.Descriptor instead.
 func (*Need) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{12}
+	return file_head_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Need) GetCrawl() string {
@@ -1526,7 +1587,7 @@ type LastRequest struct {
 
 func (x *LastRequest) Reset() {
 	*x = LastRequest{}
-	mi := &file_head_proto_msgTypes[13]
+	mi := &file_head_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1599,7 @@ func (x *LastRequest) String() string {
 func (*LastRequest) ProtoMessage() {}
 
 func (x *LastRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[13]
+	mi := &file_head_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1612,7 @@ func (x *LastRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastRequest.ProtoReflect.Descriptor instead.
 func (*LastRequest) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{13}
+	return file_head_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LastRequest) GetEndedUnixMs() int64 {
@@ -1578,7 +1639,7 @@ type Added struct {
 
 func (x *Added) Reset() {
 	*x = Added{}
-	mi := &file_head_proto_msgTypes[14]
+	mi := &file_head_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1651,7 @@ func (x *Added) String() string {
 func (*Added) ProtoMessage() {}
 
 func (x *Added) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[14]
+	mi := &file_head_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +1664,7 @@ func (x *Added) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Added.ProtoReflect.Descriptor instead.
 func (*Added) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{14}
+	return file_head_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Added) GetObjects() []string {
@@ -1625,7 +1686,7 @@ type OutsideHost struct {
 
 func (x *OutsideHost) Reset() {
 	*x = OutsideHost{}
-	mi := &file_head_proto_msgTypes[15]
+	mi := &file_head_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1698,7 @@ func (x *OutsideHost) String() string {
 func (*OutsideHost) ProtoMessage() {}
 
 func (x *OutsideHost) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[15]
+	mi := &file_head_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1711,7 @@ func (x *OutsideHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutsideHost.ProtoReflect.Descriptor instead.
 func (*OutsideHost) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{15}
+	return file_head_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OutsideHost) GetOrigin() string {
@@ -1687,7 +1748,7 @@ type LeftOut struct {
 
 func (x *LeftOut) Reset() {
 	*x = LeftOut{}
-	mi := &file_head_proto_msgTypes[16]
+	mi := &file_head_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1760,7 @@ func (x *LeftOut) String() string {
 func (*LeftOut) ProtoMessage() {}
 
 func (x *LeftOut) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[16]
+	mi := &file_head_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1773,7 @@ func (x *LeftOut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeftOut.ProtoReflect.Descriptor instead.
 func (*LeftOut) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{16}
+	return file_head_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LeftOut) GetHost() string {
@@ -1756,7 +1817,7 @@ type SeedListRef struct {
 
 func (x *SeedListRef) Reset() {
 	*x = SeedListRef{}
-	mi := &file_head_proto_msgTypes[17]
+	mi := &file_head_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1829,7 @@ func (x *SeedListRef) String() string {
 func (*SeedListRef) ProtoMessage() {}
 
 func (x *SeedListRef) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[17]
+	mi := &file_head_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1842,7 @@ func (x *SeedListRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedListRef.ProtoReflect.Descriptor instead.
 func (*SeedListRef) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{17}
+	return file_head_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SeedListRef) GetId() string {
@@ -1825,7 +1886,7 @@ type Warning struct {
 
 func (x *Warning) Reset() {
 	*x = Warning{}
-	mi := &file_head_proto_msgTypes[18]
+	mi := &file_head_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +1898,7 @@ func (x *Warning) String() string {
 func (*Warning) ProtoMessage() {}
 
 func (x *Warning) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[18]
+	mi := &file_head_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +1911,7 @@ func (x *Warning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Warning.ProtoReflect.Descriptor instead.
 func (*Warning) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{18}
+	return file_head_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Warning) GetCode() string {
@@ -1892,7 +1953,7 @@ type Log struct {
 
 func (x *Log) Reset() {
 	*x = Log{}
-	mi := &file_head_proto_msgTypes[19]
+	mi := &file_head_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +1965,7 @@ func (x *Log) String() string {
 func (*Log) ProtoMessage() {}
 
 func (x *Log) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[19]
+	mi := &file_head_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +1978,7 @@ func (x *Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Log.ProtoReflect.Descriptor instead.
 func (*Log) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{19}
+	return file_head_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Log) GetEntries() []*LogEntry {
@@ -1959,7 +2020,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_head_proto_msgTypes[20]
+	mi := &file_head_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2032,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[20]
+	mi := &file_head_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2045,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{20}
+	return file_head_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LogEntry) GetSequence() int64 {
@@ -2149,7 +2210,7 @@ type AdoptedPart struct {
 
 func (x *AdoptedPart) Reset() {
 	*x = AdoptedPart{}
-	mi := &file_head_proto_msgTypes[21]
+	mi := &file_head_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2222,7 @@ func (x *AdoptedPart) String() string {
 func (*AdoptedPart) ProtoMessage() {}
 
 func (x *AdoptedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[21]
+	mi := &file_head_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2235,7 @@ func (x *AdoptedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptedPart.ProtoReflect.Descriptor instead.
 func (*AdoptedPart) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{21}
+	return file_head_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AdoptedPart) GetNumber() int32 {
@@ -2240,7 +2301,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_head_proto_msgTypes[22]
+	mi := &file_head_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2252,7 +2313,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[22]
+	mi := &file_head_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2265,7 +2326,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{22}
+	return file_head_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Sweep) GetFrom() int64 {
@@ -2348,7 +2409,7 @@ type HeldLinks struct {
 
 func (x *HeldLinks) Reset() {
 	*x = HeldLinks{}
-	mi := &file_head_proto_msgTypes[23]
+	mi := &file_head_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2360,7 +2421,7 @@ func (x *HeldLinks) String() string {
 func (*HeldLinks) ProtoMessage() {}
 
 func (x *HeldLinks) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[23]
+	mi := &file_head_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2373,7 +2434,7 @@ func (x *HeldLinks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldLinks.ProtoReflect.Descriptor instead.
 func (*HeldLinks) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{23}
+	return file_head_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *HeldLinks) GetPages() []*HeldPage {
@@ -2397,7 +2458,7 @@ type HeldPage struct {
 
 func (x *HeldPage) Reset() {
 	*x = HeldPage{}
-	mi := &file_head_proto_msgTypes[24]
+	mi := &file_head_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2409,7 +2470,7 @@ func (x *HeldPage) String() string {
 func (*HeldPage) ProtoMessage() {}
 
 func (x *HeldPage) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[24]
+	mi := &file_head_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2422,7 +2483,7 @@ func (x *HeldPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldPage.ProtoReflect.Descriptor instead.
 func (*HeldPage) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{24}
+	return file_head_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HeldPage) GetUrl() string {
@@ -2484,7 +2545,7 @@ type Renders struct {
 
 func (x *Renders) Reset() {
 	*x = Renders{}
-	mi := &file_head_proto_msgTypes[25]
+	mi := &file_head_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2496,7 +2557,7 @@ func (x *Renders) String() string {
 func (*Renders) ProtoMessage() {}
 
 func (x *Renders) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[25]
+	mi := &file_head_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2509,7 +2570,7 @@ func (x *Renders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renders.ProtoReflect.Descriptor instead.
 func (*Renders) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{25}
+	return file_head_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Renders) GetPages() []*RenderPage {
@@ -2582,7 +2643,7 @@ type RenderClass struct {
 
 func (x *RenderClass) Reset() {
 	*x = RenderClass{}
-	mi := &file_head_proto_msgTypes[26]
+	mi := &file_head_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2594,7 +2655,7 @@ func (x *RenderClass) String() string {
 func (*RenderClass) ProtoMessage() {}
 
 func (x *RenderClass) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[26]
+	mi := &file_head_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2607,7 +2668,7 @@ func (x *RenderClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenderClass.ProtoReflect.Descriptor instead.
 func (*RenderClass) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{26}
+	return file_head_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RenderClass) GetKey() uint64 {
@@ -2656,7 +2717,7 @@ type SpilledPages struct {
 
 func (x *SpilledPages) Reset() {
 	*x = SpilledPages{}
-	mi := &file_head_proto_msgTypes[27]
+	mi := &file_head_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2668,7 +2729,7 @@ func (x *SpilledPages) String() string {
 func (*SpilledPages) ProtoMessage() {}
 
 func (x *SpilledPages) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[27]
+	mi := &file_head_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2681,7 +2742,7 @@ func (x *SpilledPages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpilledPages.ProtoReflect.Descriptor instead.
 func (*SpilledPages) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{27}
+	return file_head_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SpilledPages) GetRef() *Ref {
@@ -2729,7 +2790,7 @@ type RenderPage struct {
 
 func (x *RenderPage) Reset() {
 	*x = RenderPage{}
-	mi := &file_head_proto_msgTypes[28]
+	mi := &file_head_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2741,7 +2802,7 @@ func (x *RenderPage) String() string {
 func (*RenderPage) ProtoMessage() {}
 
 func (x *RenderPage) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[28]
+	mi := &file_head_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2754,7 +2815,7 @@ func (x *RenderPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenderPage.ProtoReflect.Descriptor instead.
 func (*RenderPage) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{28}
+	return file_head_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RenderPage) GetUrl() string {
@@ -2917,7 +2978,7 @@ type Redirects struct {
 
 func (x *Redirects) Reset() {
 	*x = Redirects{}
-	mi := &file_head_proto_msgTypes[29]
+	mi := &file_head_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2929,7 +2990,7 @@ func (x *Redirects) String() string {
 func (*Redirects) ProtoMessage() {}
 
 func (x *Redirects) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[29]
+	mi := &file_head_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2942,7 +3003,7 @@ func (x *Redirects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirects.ProtoReflect.Descriptor instead.
 func (*Redirects) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{29}
+	return file_head_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Redirects) GetAwaited() []uint64 {
@@ -2986,7 +3047,7 @@ type SiteCookies struct {
 
 func (x *SiteCookies) Reset() {
 	*x = SiteCookies{}
-	mi := &file_head_proto_msgTypes[30]
+	mi := &file_head_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2998,7 +3059,7 @@ func (x *SiteCookies) String() string {
 func (*SiteCookies) ProtoMessage() {}
 
 func (x *SiteCookies) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[30]
+	mi := &file_head_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3011,7 +3072,7 @@ func (x *SiteCookies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteCookies.ProtoReflect.Descriptor instead.
 func (*SiteCookies) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{30}
+	return file_head_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SiteCookies) GetSite() string {
@@ -3060,7 +3121,7 @@ type Cookie struct {
 
 func (x *Cookie) Reset() {
 	*x = Cookie{}
-	mi := &file_head_proto_msgTypes[31]
+	mi := &file_head_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3072,7 +3133,7 @@ func (x *Cookie) String() string {
 func (*Cookie) ProtoMessage() {}
 
 func (x *Cookie) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[31]
+	mi := &file_head_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3085,7 +3146,7 @@ func (x *Cookie) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cookie.ProtoReflect.Descriptor instead.
 func (*Cookie) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{31}
+	return file_head_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Cookie) GetName() string {
@@ -3164,7 +3225,7 @@ type HostHistory struct {
 
 func (x *HostHistory) Reset() {
 	*x = HostHistory{}
-	mi := &file_head_proto_msgTypes[32]
+	mi := &file_head_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3176,7 +3237,7 @@ func (x *HostHistory) String() string {
 func (*HostHistory) ProtoMessage() {}
 
 func (x *HostHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[32]
+	mi := &file_head_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3189,7 +3250,7 @@ func (x *HostHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostHistory.ProtoReflect.Descriptor instead.
 func (*HostHistory) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{32}
+	return file_head_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *HostHistory) GetAnswered() []uint64 {
@@ -3233,7 +3294,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_head_proto_msgTypes[33]
+	mi := &file_head_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3245,7 +3306,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[33]
+	mi := &file_head_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3258,7 +3319,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{33}
+	return file_head_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Control) GetUrl() string {
@@ -3308,7 +3369,7 @@ type Tries struct {
 
 func (x *Tries) Reset() {
 	*x = Tries{}
-	mi := &file_head_proto_msgTypes[34]
+	mi := &file_head_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3320,7 +3381,7 @@ func (x *Tries) String() string {
 func (*Tries) ProtoMessage() {}
 
 func (x *Tries) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[34]
+	mi := &file_head_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3333,7 +3394,7 @@ func (x *Tries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tries.ProtoReflect.Descriptor instead.
 func (*Tries) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{34}
+	return file_head_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Tries) GetSpent() int32 {
@@ -3433,7 +3494,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_head_proto_msgTypes[35]
+	mi := &file_head_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3445,7 +3506,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[35]
+	mi := &file_head_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3458,7 +3519,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{35}
+	return file_head_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Trouble) GetFailures() int32 {
@@ -3590,7 +3651,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_head_proto_msgTypes[36]
+	mi := &file_head_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3602,7 +3663,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[36]
+	mi := &file_head_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3615,7 +3676,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{36}
+	return file_head_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Span) GetStart() int64 {
@@ -3666,7 +3727,7 @@ type RobotsRules struct {
 
 func (x *RobotsRules) Reset() {
 	*x = RobotsRules{}
-	mi := &file_head_proto_msgTypes[37]
+	mi := &file_head_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3678,7 +3739,7 @@ func (x *RobotsRules) String() string {
 func (*RobotsRules) ProtoMessage() {}
 
 func (x *RobotsRules) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[37]
+	mi := &file_head_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3691,7 +3752,7 @@ func (x *RobotsRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RobotsRules.ProtoReflect.Descriptor instead.
 func (*RobotsRules) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{37}
+	return file_head_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RobotsRules) GetOrigin() string {
@@ -3748,7 +3809,7 @@ type SealedFile struct {
 
 func (x *SealedFile) Reset() {
 	*x = SealedFile{}
-	mi := &file_head_proto_msgTypes[38]
+	mi := &file_head_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3760,7 +3821,7 @@ func (x *SealedFile) String() string {
 func (*SealedFile) ProtoMessage() {}
 
 func (x *SealedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[38]
+	mi := &file_head_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3773,7 +3834,7 @@ func (x *SealedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedFile.ProtoReflect.Descriptor instead.
 func (*SealedFile) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{38}
+	return file_head_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SealedFile) GetObject() string {
@@ -3893,7 +3954,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_head_proto_msgTypes[39]
+	mi := &file_head_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3905,7 +3966,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[39]
+	mi := &file_head_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3918,7 +3979,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{39}
+	return file_head_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Layout) GetSpans() *Ref {
@@ -3952,7 +4013,7 @@ type Volume struct {
 
 func (x *Volume) Reset() {
 	*x = Volume{}
-	mi := &file_head_proto_msgTypes[40]
+	mi := &file_head_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3964,7 +4025,7 @@ func (x *Volume) String() string {
 func (*Volume) ProtoMessage() {}
 
 func (x *Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[40]
+	mi := &file_head_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3977,7 +4038,7 @@ func (x *Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volume.ProtoReflect.Descriptor instead.
 func (*Volume) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{40}
+	return file_head_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Volume) GetParts() []*SealedFile {
@@ -3998,7 +4059,7 @@ type Digests struct {
 
 func (x *Digests) Reset() {
 	*x = Digests{}
-	mi := &file_head_proto_msgTypes[41]
+	mi := &file_head_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4010,7 +4071,7 @@ func (x *Digests) String() string {
 func (*Digests) ProtoMessage() {}
 
 func (x *Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[41]
+	mi := &file_head_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4023,7 +4084,7 @@ func (x *Digests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digests.ProtoReflect.Descriptor instead.
 func (*Digests) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{41}
+	return file_head_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Digests) GetSha256() []byte {
@@ -4057,7 +4118,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_head_proto_msgTypes[42]
+	mi := &file_head_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4069,7 +4130,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[42]
+	mi := &file_head_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4082,7 +4143,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{42}
+	return file_head_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Manifest) GetCrawl() string {
@@ -4159,7 +4220,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_head_proto_msgTypes[43]
+	mi := &file_head_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4171,7 +4232,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[43]
+	mi := &file_head_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4184,7 +4245,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{43}
+	return file_head_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Reach) GetKind() string {
@@ -4261,7 +4322,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_head_proto_msgTypes[44]
+	mi := &file_head_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4273,7 +4334,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[44]
+	mi := &file_head_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4286,7 +4347,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{44}
+	return file_head_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Owner) GetTenant() string {
@@ -4318,7 +4379,7 @@ type Shelf struct {
 
 func (x *Shelf) Reset() {
 	*x = Shelf{}
-	mi := &file_head_proto_msgTypes[45]
+	mi := &file_head_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4330,7 +4391,7 @@ func (x *Shelf) String() string {
 func (*Shelf) ProtoMessage() {}
 
 func (x *Shelf) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[45]
+	mi := &file_head_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4343,7 +4404,7 @@ func (x *Shelf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shelf.ProtoReflect.Descriptor instead.
 func (*Shelf) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{45}
+	return file_head_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Shelf) GetRef() *Ref {
@@ -4393,7 +4454,7 @@ type BacklogNotes struct {
 
 func (x *BacklogNotes) Reset() {
 	*x = BacklogNotes{}
-	mi := &file_head_proto_msgTypes[46]
+	mi := &file_head_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4405,7 +4466,7 @@ func (x *BacklogNotes) String() string {
 func (*BacklogNotes) ProtoMessage() {}
 
 func (x *BacklogNotes) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[46]
+	mi := &file_head_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4418,7 +4479,7 @@ func (x *BacklogNotes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BacklogNotes.ProtoReflect.Descriptor instead.
 func (*BacklogNotes) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{46}
+	return file_head_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *BacklogNotes) GetDropped() []*HeldPage {
@@ -4453,7 +4514,7 @@ const file_head_proto_rawDesc = "" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\x03R\x06length\x12\x10\n" +
-	"\x03crc\x18\x04 \x01(\aR\x03crc\"\xbb\x05\n" +
+	"\x03crc\x18\x04 \x01(\aR\x03crc\"\xef\x05\n" +
 	"\x04Head\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x14\n" +
@@ -4476,8 +4537,12 @@ const file_head_proto_rawDesc = "" +
 	"\adivided\x18\x8e\x02 \x01(\bR\adivided\x12-\n" +
 	"\abuckets\x18\x8f\x02 \x01(\v2\x12.fairshare.BucketsR\abuckets\x12 \n" +
 	"\vpart_tokens\x18\x90\x02 \x03(\x03R\n" +
-	"partTokens\x12-\n" +
+	"partTokens\x122\n" +
+	"\aformers\x18\x91\x02 \x03(\v2\x17.fairshare.FormerHolderR\aformers\x12-\n" +
 	"\twitnessed\x18( \x01(\v2\x0f.fairshare.HeadR\twitnessed\"I\n" +
+	"\fFormerHolder\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\x03R\x05token\x12#\n" +
+	"\rarchive_bytes\x18\x02 \x01(\x03R\farchiveBytes\"I\n" +
 	"\aBuckets\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x05R\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x05R\x03end\x12\x16\n" +
@@ -4916,155 +4981,157 @@ func file_head_proto_rawDescGZIP() []byte {
 }
 
 var file_head_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_head_proto_goTypes = []any{
 	(HostStanding)(0),    // 0: fairshare.HostStanding
 	(Unsaved)(0),         // 1: fairshare.Unsaved
 	(*Ref)(nil),          // 2: fairshare.Ref
 	(*Head)(nil),         // 3: fairshare.Head
-	(*Buckets)(nil),      // 4: fairshare.Buckets
-	(*Conclusion)(nil),   // 5: fairshare.Conclusion
-	(*Gap)(nil),          // 6: fairshare.Gap
-	(*Losses)(nil),       // 7: fairshare.Losses
-	(*Position)(nil),     // 8: fairshare.Position
-	(*Import)(nil),       // 9: fairshare.Import
-	(*ImportList)(nil),   // 10: fairshare.ImportList
-	(*ImportFile)(nil),   // 11: fairshare.ImportFile
-	(*ImportRange)(nil),  // 12: fairshare.ImportRange
-	(*ImportCursor)(nil), // 13: fairshare.ImportCursor
-	(*Need)(nil),         // 14: fairshare.Need
-	(*LastRequest)(nil),  // 15: fairshare.LastRequest
-	(*Added)(nil),        // 16: fairshare.Added
-	(*OutsideHost)(nil),  // 17: fairshare.OutsideHost
-	(*LeftOut)(nil),      // 18: fairshare.LeftOut
-	(*SeedListRef)(nil),  // 19: fairshare.SeedListRef
-	(*Warning)(nil),      // 20: fairshare.Warning
-	(*Log)(nil),          // 21: fairshare.Log
-	(*LogEntry)(nil),     // 22: fairshare.LogEntry
-	(*AdoptedPart)(nil),  // 23: fairshare.AdoptedPart
-	(*Sweep)(nil),        // 24: fairshare.Sweep
-	(*HeldLinks)(nil),    // 25: fairshare.HeldLinks
-	(*HeldPage)(nil),     // 26: fairshare.HeldPage
-	(*Renders)(nil),      // 27: fairshare.Renders
-	(*RenderClass)(nil),  // 28: fairshare.RenderClass
-	(*SpilledPages)(nil), // 29: fairshare.SpilledPages
-	(*RenderPage)(nil),   // 30: fairshare.RenderPage
-	(*Redirects)(nil),    // 31: fairshare.Redirects
-	(*SiteCookies)(nil),  // 32: fairshare.SiteCookies
-	(*Cookie)(nil),       // 33: fairshare.Cookie
-	(*HostHistory)(nil),  // 34: fairshare.HostHistory
-	(*Control)(nil),      // 35: fairshare.Control
-	(*Tries)(nil),        // 36: fairshare.Tries
-	(*Trouble)(nil),      // 37: fairshare.Trouble
-	(*Span)(nil),         // 38: fairshare.Span
-	(*RobotsRules)(nil),  // 39: fairshare.RobotsRules
-	(*SealedFile)(nil),   // 40: fairshare.SealedFile
-	(*Layout)(nil),       // 41: fairshare.Layout
-	(*Volume)(nil),       // 42: fairshare.Volume
-	(*Digests)(nil),      // 43: fairshare.Digests
-	(*Manifest)(nil),     // 44: fairshare.Manifest
-	(*Reach)(nil),        // 45: fairshare.Reach
-	(*Owner)(nil),        // 46: fairshare.Owner
-	(*Shelf)(nil),        // 47: fairshare.Shelf
-	(*BacklogNotes)(nil), // 48: fairshare.BacklogNotes
-	nil,                  // 49: fairshare.Conclusion.SkipsEntry
-	nil,                  // 50: fairshare.Position.SkipsEntry
-	nil,                  // 51: fairshare.Position.TriesEntry
-	nil,                  // 52: fairshare.Position.ShallowerEntry
-	nil,                  // 53: fairshare.Position.AdoptedBytesEntry
-	nil,                  // 54: fairshare.ImportFile.ChecksumsEntry
-	nil,                  // 55: fairshare.RenderClass.SoughtEntry
-	nil,                  // 56: fairshare.RenderClass.ValuesEntry
-	nil,                  // 57: fairshare.HostHistory.TroublesEntry
-	nil,                  // 58: fairshare.HostHistory.TriesEntry
-	(*PartState)(nil),    // 59: fairshare.PartState
-	(*Batch)(nil),        // 60: fairshare.Batch
+	(*FormerHolder)(nil), // 4: fairshare.FormerHolder
+	(*Buckets)(nil),      // 5: fairshare.Buckets
+	(*Conclusion)(nil),   // 6: fairshare.Conclusion
+	(*Gap)(nil),          // 7: fairshare.Gap
+	(*Losses)(nil),       // 8: fairshare.Losses
+	(*Position)(nil),     // 9: fairshare.Position
+	(*Import)(nil),       // 10: fairshare.Import
+	(*ImportList)(nil),   // 11: fairshare.ImportList
+	(*ImportFile)(nil),   // 12: fairshare.ImportFile
+	(*ImportRange)(nil),  // 13: fairshare.ImportRange
+	(*ImportCursor)(nil), // 14: fairshare.ImportCursor
+	(*Need)(nil),         // 15: fairshare.Need
+	(*LastRequest)(nil),  // 16: fairshare.LastRequest
+	(*Added)(nil),        // 17: fairshare.Added
+	(*OutsideHost)(nil),  // 18: fairshare.OutsideHost
+	(*LeftOut)(nil),      // 19: fairshare.LeftOut
+	(*SeedListRef)(nil),  // 20: fairshare.SeedListRef
+	(*Warning)(nil),      // 21: fairshare.Warning
+	(*Log)(nil),          // 22: fairshare.Log
+	(*LogEntry)(nil),     // 23: fairshare.LogEntry
+	(*AdoptedPart)(nil),  // 24: fairshare.AdoptedPart
+	(*Sweep)(nil),        // 25: fairshare.Sweep
+	(*HeldLinks)(nil),    // 26: fairshare.HeldLinks
+	(*HeldPage)(nil),     // 27: fairshare.HeldPage
+	(*Renders)(nil),      // 28: fairshare.Renders
+	(*RenderClass)(nil),  // 29: fairshare.RenderClass
+	(*SpilledPages)(nil), // 30: fairshare.SpilledPages
+	(*RenderPage)(nil),   // 31: fairshare.RenderPage
+	(*Redirects)(nil),    // 32: fairshare.Redirects
+	(*SiteCookies)(nil),  // 33: fairshare.SiteCookies
+	(*Cookie)(nil),       // 34: fairshare.Cookie
+	(*HostHistory)(nil),  // 35: fairshare.HostHistory
+	(*Control)(nil),      // 36: fairshare.Control
+	(*Tries)(nil),        // 37: fairshare.Tries
+	(*Trouble)(nil),      // 38: fairshare.Trouble
+	(*Span)(nil),         // 39: fairshare.Span
+	(*RobotsRules)(nil),  // 40: fairshare.RobotsRules
+	(*SealedFile)(nil),   // 41: fairshare.SealedFile
+	(*Layout)(nil),       // 42: fairshare.Layout
+	(*Volume)(nil),       // 43: fairshare.Volume
+	(*Digests)(nil),      // 44: fairshare.Digests
+	(*Manifest)(nil),     // 45: fairshare.Manifest
+	(*Reach)(nil),        // 46: fairshare.Reach
+	(*Owner)(nil),        // 47: fairshare.Owner
+	(*Shelf)(nil),        // 48: fairshare.Shelf
+	(*BacklogNotes)(nil), // 49: fairshare.BacklogNotes
+	nil,                  // 50: fairshare.Conclusion.SkipsEntry
+	nil,                  // 51: fairshare.Position.SkipsEntry
+	nil,                  // 52: fairshare.Position.TriesEntry
+	nil,                  // 53: fairshare.Position.ShallowerEntry
+	nil,                  // 54: fairshare.Position.AdoptedBytesEntry
+	nil,                  // 55: fairshare.ImportFile.ChecksumsEntry
+	nil,                  // 56: fairshare.RenderClass.SoughtEntry
+	nil,                  // 57: fairshare.RenderClass.ValuesEntry
+	nil,                  // 58: fairshare.HostHistory.TroublesEntry
+	nil,                  // 59: fairshare.HostHistory.TriesEntry
+	(*PartState)(nil),    // 60: fairshare.PartState
+	(*Batch)(nil),        // 61: fairshare.Batch
 }
 var file_head_proto_depIdxs = []int32{
-	8,  // 0: fairshare.Head.position:type_name -> fairshare.Position
-	7,  // 1: fairshare.Head.losses:type_name -> fairshare.Losses
-	6,  // 2: fairshare.Head.gaps:type_name -> fairshare.Gap
-	5,  // 3: fairshare.Head.unconcluded:type_name -> fairshare.Conclusion
-	4,  // 4: fairshare.Head.buckets:type_name -> fairshare.Buckets
-	3,  // 5: fairshare.Head.witnessed:type_name -> fairshare.Head
-	49, // 6: fairshare.Conclusion.skips:type_name -> fairshare.Conclusion.SkipsEntry
-	20, // 7: fairshare.Conclusion.warnings:type_name -> fairshare.Warning
-	50, // 8: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
-	2,  // 9: fairshare.Position.log:type_name -> fairshare.Ref
-	16, // 10: fairshare.Position.added:type_name -> fairshare.Added
-	51, // 11: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
-	20, // 12: fairshare.Position.warnings:type_name -> fairshare.Warning
-	15, // 13: fairshare.Position.last_request:type_name -> fairshare.LastRequest
-	17, // 14: fairshare.Position.outside:type_name -> fairshare.OutsideHost
-	18, // 15: fairshare.Position.left_out:type_name -> fairshare.LeftOut
-	14, // 16: fairshare.Position.needs:type_name -> fairshare.Need
-	1,  // 17: fairshare.Position.unsaved:type_name -> fairshare.Unsaved
-	52, // 18: fairshare.Position.shallower:type_name -> fairshare.Position.ShallowerEntry
-	20, // 19: fairshare.Position.unfinished:type_name -> fairshare.Warning
-	53, // 20: fairshare.Position.adopted_bytes:type_name -> fairshare.Position.AdoptedBytesEntry
-	9,  // 21: fairshare.Position.import:type_name -> fairshare.Import
-	2,  // 22: fairshare.Import.list:type_name -> fairshare.Ref
-	11, // 23: fairshare.Import.open:type_name -> fairshare.ImportFile
-	2,  // 24: fairshare.ImportList.pages:type_name -> fairshare.Ref
-	11, // 25: fairshare.ImportList.files:type_name -> fairshare.ImportFile
-	54, // 26: fairshare.ImportFile.checksums:type_name -> fairshare.ImportFile.ChecksumsEntry
-	2,  // 27: fairshare.ImportFile.pieces:type_name -> fairshare.Ref
-	13, // 28: fairshare.ImportFile.cursor:type_name -> fairshare.ImportCursor
-	12, // 29: fairshare.ImportFile.passed:type_name -> fairshare.ImportRange
-	13, // 30: fairshare.ImportRange.after:type_name -> fairshare.ImportCursor
-	13, // 31: fairshare.ImportRange.through:type_name -> fairshare.ImportCursor
-	22, // 32: fairshare.Log.entries:type_name -> fairshare.LogEntry
-	47, // 33: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
-	38, // 34: fairshare.LogEntry.spans:type_name -> fairshare.Span
-	39, // 35: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
-	38, // 36: fairshare.LogEntry.moved:type_name -> fairshare.Span
-	38, // 37: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
-	47, // 38: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
-	34, // 39: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
-	32, // 40: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
-	31, // 41: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
-	27, // 42: fairshare.LogEntry.renders:type_name -> fairshare.Renders
-	25, // 43: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
-	48, // 44: fairshare.LogEntry.backlog_notes:type_name -> fairshare.BacklogNotes
-	24, // 45: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
-	59, // 46: fairshare.LogEntry.part:type_name -> fairshare.PartState
-	60, // 47: fairshare.LogEntry.outbox:type_name -> fairshare.Batch
-	23, // 48: fairshare.LogEntry.adopted:type_name -> fairshare.AdoptedPart
-	8,  // 49: fairshare.AdoptedPart.position:type_name -> fairshare.Position
-	59, // 50: fairshare.AdoptedPart.state:type_name -> fairshare.PartState
-	26, // 51: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
-	30, // 52: fairshare.Renders.pages:type_name -> fairshare.RenderPage
-	29, // 53: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
-	28, // 54: fairshare.Renders.classes:type_name -> fairshare.RenderClass
-	55, // 55: fairshare.RenderClass.sought:type_name -> fairshare.RenderClass.SoughtEntry
-	56, // 56: fairshare.RenderClass.values:type_name -> fairshare.RenderClass.ValuesEntry
-	2,  // 57: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
-	33, // 58: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
-	57, // 59: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
-	58, // 60: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
-	35, // 61: fairshare.HostHistory.controls:type_name -> fairshare.Control
-	0,  // 62: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
-	2,  // 63: fairshare.Span.ref:type_name -> fairshare.Ref
-	2,  // 64: fairshare.Span.entries:type_name -> fairshare.Ref
-	2,  // 65: fairshare.SealedFile.index:type_name -> fairshare.Ref
-	43, // 66: fairshare.SealedFile.digests:type_name -> fairshare.Digests
-	2,  // 67: fairshare.SealedFile.parts:type_name -> fairshare.Ref
-	41, // 68: fairshare.SealedFile.layout:type_name -> fairshare.Layout
-	2,  // 69: fairshare.Layout.spans:type_name -> fairshare.Ref
-	40, // 70: fairshare.Volume.parts:type_name -> fairshare.SealedFile
-	3,  // 71: fairshare.Manifest.head:type_name -> fairshare.Head
-	40, // 72: fairshare.Manifest.files:type_name -> fairshare.SealedFile
-	45, // 73: fairshare.Manifest.reach:type_name -> fairshare.Reach
-	2,  // 74: fairshare.Shelf.ref:type_name -> fairshare.Ref
-	26, // 75: fairshare.BacklogNotes.dropped:type_name -> fairshare.HeldPage
-	26, // 76: fairshare.BacklogNotes.skipped:type_name -> fairshare.HeldPage
-	37, // 77: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
-	36, // 78: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
-	79, // [79:79] is the sub-list for method output_type
-	79, // [79:79] is the sub-list for method input_type
-	79, // [79:79] is the sub-list for extension type_name
-	79, // [79:79] is the sub-list for extension extendee
-	0,  // [0:79] is the sub-list for field type_name
+	9,  // 0: fairshare.Head.position:type_name -> fairshare.Position
+	8,  // 1: fairshare.Head.losses:type_name -> fairshare.Losses
+	7,  // 2: fairshare.Head.gaps:type_name -> fairshare.Gap
+	6,  // 3: fairshare.Head.unconcluded:type_name -> fairshare.Conclusion
+	5,  // 4: fairshare.Head.buckets:type_name -> fairshare.Buckets
+	4,  // 5: fairshare.Head.formers:type_name -> fairshare.FormerHolder
+	3,  // 6: fairshare.Head.witnessed:type_name -> fairshare.Head
+	50, // 7: fairshare.Conclusion.skips:type_name -> fairshare.Conclusion.SkipsEntry
+	21, // 8: fairshare.Conclusion.warnings:type_name -> fairshare.Warning
+	51, // 9: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
+	2,  // 10: fairshare.Position.log:type_name -> fairshare.Ref
+	17, // 11: fairshare.Position.added:type_name -> fairshare.Added
+	52, // 12: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
+	21, // 13: fairshare.Position.warnings:type_name -> fairshare.Warning
+	16, // 14: fairshare.Position.last_request:type_name -> fairshare.LastRequest
+	18, // 15: fairshare.Position.outside:type_name -> fairshare.OutsideHost
+	19, // 16: fairshare.Position.left_out:type_name -> fairshare.LeftOut
+	15, // 17: fairshare.Position.needs:type_name -> fairshare.Need
+	1,  // 18: fairshare.Position.unsaved:type_name -> fairshare.Unsaved
+	53, // 19: fairshare.Position.shallower:type_name -> fairshare.Position.ShallowerEntry
+	21, // 20: fairshare.Position.unfinished:type_name -> fairshare.Warning
+	54, // 21: fairshare.Position.adopted_bytes:type_name -> fairshare.Position.AdoptedBytesEntry
+	10, // 22: fairshare.Position.import:type_name -> fairshare.Import
+	2,  // 23: fairshare.Import.list:type_name -> fairshare.Ref
+	12, // 24: fairshare.Import.open:type_name -> fairshare.ImportFile
+	2,  // 25: fairshare.ImportList.pages:type_name -> fairshare.Ref
+	12, // 26: fairshare.ImportList.files:type_name -> fairshare.ImportFile
+	55, // 27: fairshare.ImportFile.checksums:type_name -> fairshare.ImportFile.ChecksumsEntry
+	2,  // 28: fairshare.ImportFile.pieces:type_name -> fairshare.Ref
+	14, // 29: fairshare.ImportFile.cursor:type_name -> fairshare.ImportCursor
+	13, // 30: fairshare.ImportFile.passed:type_name -> fairshare.ImportRange
+	14, // 31: fairshare.ImportRange.after:type_name -> fairshare.ImportCursor
+	14, // 32: fairshare.ImportRange.through:type_name -> fairshare.ImportCursor
+	23, // 33: fairshare.Log.entries:type_name -> fairshare.LogEntry
+	48, // 34: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
+	39, // 35: fairshare.LogEntry.spans:type_name -> fairshare.Span
+	40, // 36: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
+	39, // 37: fairshare.LogEntry.moved:type_name -> fairshare.Span
+	39, // 38: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
+	48, // 39: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
+	35, // 40: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
+	33, // 41: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
+	32, // 42: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
+	28, // 43: fairshare.LogEntry.renders:type_name -> fairshare.Renders
+	26, // 44: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
+	49, // 45: fairshare.LogEntry.backlog_notes:type_name -> fairshare.BacklogNotes
+	25, // 46: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
+	60, // 47: fairshare.LogEntry.part:type_name -> fairshare.PartState
+	61, // 48: fairshare.LogEntry.outbox:type_name -> fairshare.Batch
+	24, // 49: fairshare.LogEntry.adopted:type_name -> fairshare.AdoptedPart
+	9,  // 50: fairshare.AdoptedPart.position:type_name -> fairshare.Position
+	60, // 51: fairshare.AdoptedPart.state:type_name -> fairshare.PartState
+	27, // 52: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
+	31, // 53: fairshare.Renders.pages:type_name -> fairshare.RenderPage
+	30, // 54: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
+	29, // 55: fairshare.Renders.classes:type_name -> fairshare.RenderClass
+	56, // 56: fairshare.RenderClass.sought:type_name -> fairshare.RenderClass.SoughtEntry
+	57, // 57: fairshare.RenderClass.values:type_name -> fairshare.RenderClass.ValuesEntry
+	2,  // 58: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
+	34, // 59: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
+	58, // 60: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
+	59, // 61: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
+	36, // 62: fairshare.HostHistory.controls:type_name -> fairshare.Control
+	0,  // 63: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
+	2,  // 64: fairshare.Span.ref:type_name -> fairshare.Ref
+	2,  // 65: fairshare.Span.entries:type_name -> fairshare.Ref
+	2,  // 66: fairshare.SealedFile.index:type_name -> fairshare.Ref
+	44, // 67: fairshare.SealedFile.digests:type_name -> fairshare.Digests
+	2,  // 68: fairshare.SealedFile.parts:type_name -> fairshare.Ref
+	42, // 69: fairshare.SealedFile.layout:type_name -> fairshare.Layout
+	2,  // 70: fairshare.Layout.spans:type_name -> fairshare.Ref
+	41, // 71: fairshare.Volume.parts:type_name -> fairshare.SealedFile
+	3,  // 72: fairshare.Manifest.head:type_name -> fairshare.Head
+	41, // 73: fairshare.Manifest.files:type_name -> fairshare.SealedFile
+	46, // 74: fairshare.Manifest.reach:type_name -> fairshare.Reach
+	2,  // 75: fairshare.Shelf.ref:type_name -> fairshare.Ref
+	27, // 76: fairshare.BacklogNotes.dropped:type_name -> fairshare.HeldPage
+	27, // 77: fairshare.BacklogNotes.skipped:type_name -> fairshare.HeldPage
+	38, // 78: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
+	37, // 79: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
+	80, // [80:80] is the sub-list for method output_type
+	80, // [80:80] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_head_proto_init() }
@@ -5079,7 +5146,7 @@ func file_head_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_head_proto_rawDesc), len(file_head_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   57,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

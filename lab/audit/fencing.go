@@ -120,7 +120,9 @@ func (s *story) recovery(f record.Fault) (wait time.Duration, ok bool) {
 	}
 	before := s.knownAt(f.At + time.Second).Saved
 	if s.final != nil && s.parts() > 0 {
-		before = s.savedBeforeResuming(lease, f)
+		if before = s.savedBeforeResuming(lease, f); before == int64(len(s.final.Pages)) {
+			return 0, false // that part had nothing more to save, or the crawl has lost pages
+		}
 	} else if s.final != nil && s.savedUnder(lease) < int64(len(s.final.Pages)) {
 		before = s.savedUnder(lease)
 		// A holder may outlast the fault, and lose the crawl only much later.

@@ -27,7 +27,7 @@ func (s *Backup) epoch() int64 { return s.record.GetEpoch() }
 // fence gives a head a new token. That of a head without commits needs no jump, since PrepareHeads
 // has seen to it. So a new crawl's token counts its holders, by which its early moves are bounded.
 func (s *Backup) fence(head *wire.Head) {
-	if s.hasInheritedToken(head) {
+	if noteFormer(head); s.hasInheritedToken(head) {
 		head.Token = firstToken(s.epoch())
 	} else {
 		head.Token++
@@ -58,6 +58,7 @@ func PrepareHeads(values map[string][]byte, epoch int64) error {
 		if divided := head.Divided || head.Buckets != nil; crawl.State(record.State).Ended() || head.Position.GetSequence() > 0 && !divided {
 			continue
 		}
+		noteFormer(&head)
 		head.Token = max(head.Token+1, firstToken(epoch))
 		values[key], err = proto.Marshal(&head)
 		if err != nil {

@@ -209,6 +209,35 @@ func (s *Crawls) Holdings(id string) (holdings []Holding) {
 	return holdings
 }
 
+// noteFormer comes before a part gets a new token.
+func noteFormer(head *wire.Head) {
+	const most = 8 // Beyond that, holders have come and gone while the root was away, and the last are shown as one.
+	length := head.Position.GetArchiveBytes()
+	if head.Buckets == nil {
+		return
+	}
+	formers := slices.DeleteFunc(slices.Clone(head.Formers), func(f *wire.FormerHolder) bool { return f.ArchiveBytes <= head.SealedBytes })
+	if n := len(formers); n == most {
+		formers[n-1] = &wire.FormerHolder{Token: formers[n-1].Token, ArchiveBytes: length}
+	} else if length > head.SealedBytes && (n == 0 || formers[n-1].ArchiveBytes < length) {
+		formers = append(formers, &wire.FormerHolder{Token: head.Token, ArchiveBytes: length})
+	}
+	head.Formers = formers
+}
+
+// shownHolding shows a part's new holder only once the root has adopted all that the last one committed.
+// Those pages would otherwise seem to have been saved after their holder was replaced.
+func (s *Crawls) shownHolding(part *wire.Head, root *pastHead) Holding {
+	adopted := part.SealedBytes
+	if root != nil {
+		adopted = max(adopted, root.GetPosition().GetAdoptedBytes()[int32(part.PartitionID().Number())])
+	}
+	if i := slices.IndexFunc(part.Formers, func(f *wire.FormerHolder) bool { return f.ArchiveBytes > adopted }); i >= 0 {
+		return Holding{Partition: part.PartitionID(), Token: part.Formers[i].Token}
+	}
+	return s.holdingOf(part)
+}
+
 // ShownParts returns the holders of a crawl's parts as users are shown them: see Crawl.Token.
 // A part that a split has made is shown once the store has it.
 func (s *Crawls) ShownParts(c Crawl) (holdings []Holding) {
@@ -217,7 +246,7 @@ func (s *Crawls) ShownParts(c Crawl) (holdings []Holding) {
 		tokens = latest.head.PartTokens
 		for _, part := range latest.parts {
 			if backedUp := s.backedUpHead(part); backedUp != nil {
-				holdings = append(holdings, s.holdingOf(backedUp.last))
+				holdings = append(holdings, s.shownHolding(backedUp.last, s.backedUpHead(latest)))
 			}
 		}
 	}

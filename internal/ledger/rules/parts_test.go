@@ -211,6 +211,25 @@ func TestThePartsSlotsAddUpToMaxSlots(t *testing.T) {
 	}
 }
 
+func TestAPartsNewHolderIsShownOnlyWithAllThatTheLastOneCommitted(t *testing.T) {
+	b := newDividedBook(t)
+	for range 20 {
+		b.commit(b.next(1, 1, wire.Ending_RELEASE))
+	}
+	for pages := range int64(21) {
+		adoption := b.next(0, min(pages, 1), wire.Ending_KEEP)
+		adoption.Position.AdoptedBytes = map[int32]int64{1: 100 * pages}
+		b.commit(adoption)
+		want := min(pages+1, 8)
+		if pages == 20 {
+			want = 21
+		}
+		if shown := b.Crawls.ShownParts(b.crawl(b.id))[0]; shown.Token != want || (shown.Worker != "") != (pages == 20) {
+			t.Errorf("with the pages of %d holders, the part is shown as %+v", pages, shown)
+		}
+	}
+}
+
 func TestAPartsLogIsHeldUntilTheRootsIsDropped(t *testing.T) {
 	b := newDividedBook(t)
 	b.commit(b.next(2, 1, wire.Ending_KEEP))
