@@ -62,7 +62,6 @@ func plantedBugs() map[string][]string {
 		"leases expire early":                                       {"early-expiry"},
 		"a beat that one coordinator has answered counts":           {"beat-without-quorum"},
 		"one coordinator's word ends a short lease":                 {"expiry-without-quorum"},
-		"the ledger does not ask the jury":                          {"unasked-jury"},
 		"the reaper counts an outage as silence":                    {"outage-as-silence"},
 		"retries do not back off":                                   {"no-backoff"},
 		"a new gate does not wait to relearn":                       {"no-relearning"},
@@ -100,13 +99,16 @@ func TestPlantedBugIsCaught(t *testing.T) {
 // Another guard hides each of these bugs from nearly all seeds, so a test of its own package must show it.
 func TestPlantedBugBehindASecondGuardIsCaught(t *testing.T) {
 	for failpoint, by := range map[string]struct{ pkg, test string }{
-		"unawaited-change":    {"coordinator/server", "TestAChangeWaitsOutAHolderThatCannotBeAsked"},
-		"unawaited-stop":      {"coordinator/server", "TestARepeatedCancelWaitsOutTheHolder"},
-		"stale-borrower":      {"worker/hold", "TestBorrowerBeginsNoRequestOnOldNews"},
-		"unawaited-borrowers": {"partition", "TestAnOrderIsNotObeyedUntilTheBorrowersHaveIt"},
-		"unreserved-pages":    {"partition", "TestNoMorePagesAreLentThanMaxPagesLeaves"},
-		"forget-borrowers":    {"worker/session", "TestADeadLendersLeaseOutlastsItsLoans"},
-		"no-surrender":        {"worker/session", "TestALeaseThatARestoreBringsBackGivesUpItsHosts"},
+		"unawaited-change":         {"coordinator/server", "TestAChangeWaitsOutAHolderThatCannotBeAsked"},
+		"unawaited-stop":           {"coordinator/server", "TestARepeatedCancelWaitsOutTheHolder"},
+		"stale-borrower":           {"worker/hold", "TestBorrowerBeginsNoRequestOnOldNews"},
+		"unawaited-borrowers":      {"partition", "TestAnOrderIsNotObeyedUntilTheBorrowersHaveIt"},
+		"unreserved-pages":         {"partition", "TestNoMorePagesAreLentThanMaxPagesLeaves"},
+		"forget-borrowers":         {"worker/session", "TestADeadLendersLeaseOutlastsItsLoans"},
+		"unasked-jury":             {"faulttest", "TestNoRequestOutlastsALeaseThatLivesOnAJury"},
+		"forget-seizures":          {"faulttest", "TestNoStopIsConfirmedWhileAFormerHolderRides"},
+		"inventory-outlasts-rides": {"faulttest", "TestOldDisksGiveAwayNoHostThatARiderIsAsking"},
+		"no-surrender":             {"worker/session", "TestALeaseThatARestoreBringsBackGivesUpItsHosts"},
 	} {
 		t.Run(failpoint, func(t *testing.T) {
 			planting(t, failpoint)

@@ -13,6 +13,7 @@ import (
 	"github.com/harborlight/fairshare/internal/gate"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/timing"
@@ -65,7 +66,7 @@ func newGatekeeper(l *ledger.Ledger, term *ledger.Term, leases []*wire.LeaseReco
 	switch hosts, ok := ledger.Ask2(term.Ledger, (*rules.Hosts).Inherited, term.Term); {
 	case ok && !term.IsFirst():
 		k.gate.Inherit(hosts)
-	case ok && !starved && len(ledger.View(l, (*rules.Workers).Juries)) == 0: // Otherwise a permit may have outlasted a change of disks, and every host waits for every lease.
+	case ok && !starved && (len(ledger.View(l, (*rules.Workers).Juries)) == 0 || failpoint.On("inventory-outlasts-rides")): // Otherwise a permit may have outlasted a change of disks, and every host waits for every lease.
 		k.gate.InheritAcrossRestart(hosts)
 	}
 	k.gate.Barriers.Earlier = ledger.View(l, (*rules.Workers).LastPulse) // This term has yet to pulse.

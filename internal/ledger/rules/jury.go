@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/jury"
@@ -67,7 +68,7 @@ func (s *Workers) mayRide(lease *leaseState, now time.Time) bool {
 // Seized returns a time by which a crawl, or a part of it, was last taken from a lease that lived and did not let go.
 // That worker may have missed it, and ride. It is zero if there is no jury.
 func (s *Crawls) Seized(id string) (last time.Time) {
-	if c := s.byID[id]; c != nil && len(s.workers.Juries()) > 0 {
+	if c := s.byID[id]; c != nil && len(s.workers.Juries()) > 0 && !failpoint.On("forget-seizures") {
 		for _, p := range c.partitions() {
 			if p.seized.After(last) {
 				last = p.seized

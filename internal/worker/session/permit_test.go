@@ -26,3 +26,22 @@ func TestPermitCutsRequestsShortAndCanBeRenewed(t *testing.T) {
 		}
 	})
 }
+
+func TestAJurysWordRevivesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, in := NewPermit(t.Context()), func(d time.Duration) time.Time { return time.Now().Add(d) }
+		p.Set(Leeway{Begin: in(time.Second), Open: in(4 * time.Second)})
+		p.prolong(Leeway{Begin: in(2 * time.Second), Open: in(2 * time.Second)})
+		if time.Sleep(1500 * time.Millisecond); !p.MayBegin() {
+			t.Error("a word in time did not let requests begin")
+		}
+		time.Sleep(time.Second)
+		if p.prolong(Leeway{Begin: in(time.Second), Open: in(time.Second)}); p.MayBegin() || p.Leeway().Left() != 1500*time.Millisecond {
+			t.Errorf("a late word left %+v", p.Leeway())
+		}
+		time.Sleep(2 * time.Second)
+		if p.prolong(Leeway{Begin: in(time.Second), Open: in(time.Second)}); p.Valid() {
+			t.Error("a permit that had run out came back")
+		}
+	})
+}
