@@ -32,6 +32,11 @@ func wantedDivision() division {
 
 func someParts() []division { return []division{{parts: 3}, {parts: 2}, {parts: 5}, {parts: 1}} }
 
+// someWays also has crawls that begin whole, and are split.
+func someWays() []division {
+	return []division{{splits: true}, {parts: 3}, {parts: 2, splits: true}, {parts: 5}, {splits: true}, {parts: 1}, {parts: 2}}
+}
+
 // orderSplits adds to the leader's answer, since no holder is ever hot on a simulated clock.
 func (c *cluster) orderSplits(usage *wire.Usage, grants *wire.Grants) {
 	for _, d := range usage.Demands {
@@ -43,12 +48,12 @@ func (c *cluster) orderSplits(usage *wire.Usage, grants *wire.Grants) {
 
 func TestPromisesHoldForDividedCrawlsThroughAStorm(t *testing.T) {
 	t.Parallel()
-	forDividedSeeds(t, seeds(t)/4, someParts(), nil, (*run).anyStorm)
+	forDividedSeeds(t, seeds(t)/4, someWays(), nil, (*run).anyStorm)
 }
 
 func TestDividedCrawlsLoseNothingShownWhenDisksFailInAStorm(t *testing.T) {
 	t.Parallel()
-	forDividedSeeds(t, seeds(t)/8, someParts(), onlyWatch, (*run).failDisksInAStorm)
+	forDividedSeeds(t, seeds(t)/8, someWays(), onlyWatch, (*run).failDisksInAStorm)
 }
 
 // holders returns the workers that hold a crawl's root, or those that hold its parts.
@@ -81,7 +86,7 @@ func TestMaxPagesIsExactAmidKillsOfPartsRootsAndLeadersAndARestore(t *testing.T)
 			}
 		}
 	}
-	forDividedSeeds(t, seeds(t)/4, someParts(), limitAll, func(r *run, d *dice) {
+	forDividedSeeds(t, seeds(t)/4, someWays(), limitAll, func(r *run, d *dice) {
 		kill := func(ofParts bool) func(*cluster, *dice) {
 			return func(c *cluster, d *dice) {
 				if workers := c.heads.holders(r.users[0].crawlID(), ofParts); len(workers) > 0 {

@@ -412,6 +412,9 @@ func (r *run) report(t *testing.T) {
 		r.breaches = append(r.breaches, fmt.Sprint(cause))
 	}
 	t.Logf("%d pages were fetched on borrowed slots", r.history.lent)
+	if r.splits {
+		t.Logf("splits have made %d parts", r.heads.births)
+	}
 	if len(r.breaches) == 0 {
 		return
 	}

@@ -156,7 +156,7 @@ func TestACrawlFetchesOnThoughItsHolderAndStandbyDieWhileTheStoreIsAway(t *testi
 func TestAStandbyGivesACrawlUpIfItIsCutFromTheStoreButNotForOneLongUpload(t *testing.T) {
 	t.Parallel()
 	long.AndWithRace(t)
-	forSeeds(t, 2, oneLargeCrawl, func(r *run, _ *dice) {
+	forWholeSeeds(t, 2, oneLargeCrawl, func(r *run, _ *dice) {
 		u, cut := r.users[0], r.seed%2 == 0
 		r.awaitSpill(u)
 		r.during("the holder is lost, and the next one's upload hangs", func() {
