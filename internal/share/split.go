@@ -4,6 +4,7 @@ package share
 // stays short although it fetches next to nothing, only a second holder helps, and the partition is split.
 
 import (
+	"slices"
 	"time"
 )
 
@@ -18,24 +19,22 @@ const (
 // planSplits orders as many splits as there are workers with CPU to spare for the new parts.
 // An order stands until the partition has another token, which it gets whether or not the ledger declines.
 func (p *Planner) planSplits(now time.Time) {
-	cool := 0
+	// The worker that gets a new part shows that only once it has loaded the part.
+	p.splitOrders = slices.DeleteFunc(p.splitOrders, func(at time.Time) bool { return now.Sub(at) > splitAfter })
+	cool := -len(p.splitOrders)
 	for _, w := range p.workers {
 		if w.mayBorrow() && !w.ailing() && !w.shedding && p.Load(w.lease.Id) < highLoad/2 {
 			cool++
 		}
 	}
 	for _, a := range p.accounts {
-		if a.isToSplit() || a.hotSince.token != a.demand.Token || a.holder == nil || a.homeLimit == 0 || a.homeLimit >= 2 {
+		if a.hotSince.token != a.demand.Token || a.holder == nil || a.homeLimit == 0 || a.homeLimit >= 2 {
 			a.hotSince = heat{now, a.demand.Token}
 		}
-		if a.isToSplit() {
-			cool--
-		}
-	}
-	for _, a := range p.accounts {
 		isHot := now.Sub(a.hotSince.time) >= splitAfter && a.demand.Pending >= leastToSplit && cool > 0
-		if p.Splits && a.demand.Divisible && a.holder != nil && a.successor == nil && (isHot || a.demand.Discovered >= mostDiscovered) {
+		if p.Splits && a.demand.Divisible && !a.isToSplit() && a.holder != nil && a.successor == nil && (isHot || a.demand.Discovered >= mostDiscovered) {
 			a.splitToken, cool = a.demand.Token, cool-1
+			p.splitOrders = append(p.splitOrders, now)
 		}
 	}
 }

@@ -44,3 +44,26 @@ func TestOnlyAPartitionWhoseHolderStaysHotIsSplit(t *testing.T) {
 		}
 	}
 }
+
+func TestOneSpareWorkerIsWorthOneSplit(t *testing.T) {
+	p := plannerOf(64, "a", "b", "spare")
+	p.Splits = true
+	tokens, splits := map[string]int64{"a": 1, "b": 1}, 0
+	for at := 0.0; at < 1.9*splitAfter.Seconds(); at += 0.5 {
+		reports := []*wire.Usage{holds("spare")}
+		for n, lease := range []string{"a", "b"} {
+			part := wants(string(wire.PartID("giant", n+1)), 1, 1000)
+			part.Token, part.Divisible, part.Pending, part.CpuLoad = tokens[lease], true, 1e6, 0.95
+			reports = append(reports, &wire.Usage{Lease: lease, CpuLoad: 1, Demands: []*wire.Demand{part}})
+		}
+		round(p, at, reports...)
+		for lease := range tokens {
+			if len(p.Grants(lease).Moves) > 0 {
+				tokens[lease], splits = tokens[lease]+1, splits+1
+			}
+		}
+	}
+	if splits != 1 {
+		t.Errorf("%d splits", splits)
+	}
+}
