@@ -203,6 +203,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 173 | [Cold is not damaged](173-cold-is-not-damaged.md) |
 | 212 | [No upload waits for one disk](212-no-upload-waits-for-one-disk.md) |
 | 213 | [Three stops that stay](213-three-stops-that-stay.md) |
+| 291 | [Three stops say why](291-three-stops-say-why.md) |
 | 227 | [A start is one write](227-a-start-is-one-write.md) |
 | 228 | [Four changes of the judges](228-four-changes-of-the-judges.md) |
 | 180 | [Everything that scrolls is scrolled](180-everything-that-scrolls.md) |

@@ -17,6 +17,6 @@ The second part cannot be mended without wrong answers, not even if the leader s
 
 **Cost.** None.
 
-[Further ideas](../213-three-stops-that-stay.md) were found unsafe too.
+[Further ideas](../213-three-stops-that-stay.md) were found unsafe too. The operator's view of the cluster now [says why it waits](../291-three-stops-say-why.md).
 
 **Test.** `TestARestartedCoordinatorLearnsToShowWhatTheOthersDo` in `internal/ledger/witness`. `TestAMemberWithoutTheStoreConvenesWithOneThatHasRestartedAndReachesIt` and `TestAMajorityConvenesIfOnlyTheMemberWithTheOlderLogReachesTheStore` in `internal/ledger/member`. Its script in `lab/bugs` is expected to fail. That wanted a 200 for a change without the store, which 101 rules out, and now wants the change's effect.

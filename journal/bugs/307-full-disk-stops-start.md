@@ -15,6 +15,6 @@ Serving without any write was considered. But coordinators that have not closed 
 
 **Cost.** About 110 MB more of each coordinator's disk, and 4 MiB of a bucket, or six times the ledger. ZFS and macOS set nothing aside.
 
-[Further ideas](../213-three-stops-that-stay.md) were found unsafe too.
+[Further ideas](../213-three-stops-that-stay.md) were found unsafe too. The operator's view of the cluster now [says why it waits](../291-three-stops-say-why.md).
 
 **Test.** `TestALoneCoordinatorWritesAndStartsAgainOnADiskThatOthersKeepFull` in `internal/ledger/member`, and `TestAFullBucketHasRoomForTheLedgerAndNothingElse` in `internal/store`. `TestTheLedgerFindsRoomInABucketThatIsFarBeyondItsQuota` there is expected to fail. Two tests of `lab/e2e` that wait until a bucket holds a crawl only once now leave the reserve out of that sum.

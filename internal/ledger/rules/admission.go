@@ -66,7 +66,7 @@ func (a *Admission) Submit(s Submission) (string, error) {
 	if err := checkBounds(s.Spec, a.account(s.Tenant).limits); err != nil {
 		return "", err
 	}
-	if err := a.footprints.check(s.Tenant); err != nil {
+	if err := a.footprints.checkCrawls(s.Tenant); err != nil {
 		return "", err
 	}
 	if err := a.catalog.checkBase(a.t, s); err != nil {

@@ -3,12 +3,16 @@ package rules
 import (
 	"cmp"
 	"fmt"
+
+	"github.com/harborlight/fairshare/internal/crawl"
 )
 
 // footprints bounds each tenant's footprint: the bytes that its records take in the ledger.
 // A part that charges for a record gives the same amount back when the record goes.
 type footprints struct {
 	byTenant map[string]int
+	// overhead is the memory that a tenant's crawls take beyond their bytes. It keeps only further crawls and settings out.
+	overhead map[string]int
 
 	// What it needs.
 	config    Config
@@ -19,7 +23,7 @@ type footprints struct {
 
 func (s *footprints) init(all *State) {
 	*s = footprints{
-		byTenant: map[string]int{},
+		byTenant: map[string]int{}, overhead: map[string]int{},
 
 		config: all.config, keys: all.keys, accounts: all.Accounts, schedules: all.Schedules,
 	}
@@ -38,10 +42,12 @@ const (
 	bytesPerCrawl   = 1 << 10 // apart from its spec and seeds
 	// A coordinator keeps a value in its mirror, in etcd's mapped file and in raft's log, and twice more while it makes a snapshot.
 	copiesPerValue = 5
+	// memoryPerCrawl is what the smallest crawl takes of a coordinator, with the heap's slack. Other limits bound the crawls that run, wait or have ended.
+	memoryPerCrawl = 40 << 10
 )
 
 var errTenantFull = fmt.Errorf("%w: the tenant's crawls and its last day's idempotency keys take all of its %d MiB of the ledger; "+
-	"delete some, wait until those that have ended move to the store, or give long seeds as a seed list",
+	"delete or cancel some, wait until those that have ended move to the store, or give long seeds as a seed list",
 	ErrRefused, maxTenantBytes>>20)
 
 // countCrawl adds a crawl to its tenant's bytes, or with a sign of -1 takes it away.
@@ -50,8 +56,20 @@ func (s *footprints) countCrawl(c *crawlState, sign int) {
 		return
 	}
 	size := len(c.record.Spec) + SeedBytes(c.seeds) + len(c.record.Lists)*bytesPerListRef
-	copies := (copiesPerValue - 1) * max(0, size-bytesPerCrawl) // An ordinary crawl pays for none, so that a full queue of those fits.
-	s.byTenant[c.record.Tenant] += sign * (bytesPerCrawl + size + copies)
+	overhead := (copiesPerValue - 1) * max(0, size-bytesPerCrawl) // An ordinary crawl pays for none, so that a full queue of those fits.
+	if c.state() == crawl.Suspended || c.state() == crawl.Paused {
+		overhead += memoryPerCrawl
+	}
+	s.byTenant[c.record.Tenant] += sign * (bytesPerCrawl + size)
+	s.overhead[c.record.Tenant] += sign * overhead
+}
+
+// checkCrawls is check for a new crawl, or for larger settings.
+func (s *footprints) checkCrawls(tenant string) error {
+	if s.accounts.tenants[tenant] != nil && s.byTenant[tenant]+s.overhead[tenant] >= maxTenantBytes {
+		return errTenantFull
+	}
+	return s.checkRoom(tenant)
 }
 
 // check refuses to let a full tenant grow. Writes in flight may pass the bound by a little.

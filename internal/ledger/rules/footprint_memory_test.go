@@ -1,0 +1,41 @@
+package rules_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+func TestSmallSuspendedCrawlsAreChargedForTheirMemory(t *testing.T) {
+	b := newBookOfTenants(t, 12, map[string]*wire.TenantLimits{"hoarder": {}, "museum": {}})
+	var ids []string
+	for b.trySubmit("hoarder", &ids) == nil && len(ids) < 7_000 {
+		b.do(func(s *rules.State, tx *rules.Tx) { _ = s.Crawls.Suspend(tx, ids[len(ids)-1], "") })
+	}
+	if err := b.trySubmit("hoarder", &ids); !errors.Is(err, rules.ErrRefused) || len(ids) < 6_000 {
+		t.Fatalf("after %d suspended crawls: %v", len(ids), err)
+	}
+	b.submit("museum")
+	for _, id := range ids[:2] {
+		b.do(func(s *rules.State, tx *rules.Tx) { _ = s.Crawls.Cancel(tx, id) })
+	}
+	b.submit("hoarder")
+}
+
+// trySubmit adds the crawl to ids, unless it is refused.
+func (b *book) trySubmit(tenant string, ids *[]string) (err error) {
+	id := fmt.Sprintf("%s%05d", tenant, len(*ids))
+	b.do(func(s *rules.State, tx *rules.Tx) {
+		s.Admit(tx, func(a *rules.Admission) {
+			_, err = a.Submit(rules.Submission{ID: id, Tenant: tenant, Spec: crawl.DefaultSpec()})
+		})
+	})
+	if err == nil {
+		*ids = append(*ids, id)
+	}
+	return err
+}
