@@ -255,7 +255,7 @@ func (n *newsroom) restart(node string) {
 	n.kills[node] = func() { n.dead.Store(id, true); cancel(); server.Stop() }
 	switch node[0] {
 	case 'c':
-		c := coordinator.New(coordinator.Parts{Address: address, Store: objects, Network: network, Dialer: n.dialer, StoreCapacity: n.capacity, Upkeep: n.policy, Fixity: n.fixity, OperatorToken: "operator", Log: log})
+		c := coordinator.New(coordinator.Parts{Address: address, Store: objects, Network: network, Dialer: n.dialer, StoreCapacity: n.capacity, DivideInto: wantedDivision().parts, Upkeep: n.policy, Fixity: n.fixity, OperatorToken: "operator", Log: log})
 		c.Register(server)
 		n.api, n.public = c.Server().Handler(prometheus.NewRegistry()), c.NewPublic()
 		kv := n.kv.Client(uint64(n.started))
