@@ -252,6 +252,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 286 | [A jury of workers](286-a-jury-of-workers.md) |
 | 251 | [Provisional grants and lanes, checked from outside](251-politeness-from-outside.md) |
 | 250 | [Format 13, timed](250-format-13-timed.md) |
+| 260 | [The root of a divided crawl adopts its parts' commits](260-a-root-that-adopts.md) |
 | 270 | [A divided crawl has a head for each part, and one record](270-a-head-for-each-part.md) |
 | 271 | [The model of a divided crawl, with garbage and redirects](271-the-model-with-garbage-and-redirects.md) |
 | 275 | [A backlog keeps claims](275-a-backlog-keeps-claims.md) |
