@@ -41,3 +41,35 @@ The strict check keeps them down for 1 s or more in most of its restarts, and a 
 It passes 3,000 seeds, of which 1,802 have a ride. Each of twelve variants without one rule fails. The model has one rider and no gate, and its search is random, not exhaustive.
 
 `internal/faulttest/rides_test.go` runs the real code through restarts on own, empty and old disks, and has a jury vouch while the ledger works.
+
+## What it gains, and what it misses
+`lab/promises/check.sh --strict --with all --calm 85 --seed N` ran b210c05 and then this change alone, in turn, on three cores of a crowded machine. All six runs passed.
+
+| seed | 28601 | 28602 | 28603 |
+|---|---|---|---|
+| worst share, before | 93.3% | 93.1% | 94.2% |
+| with the jury | 93.0% | 90.8% | 95.7% |
+| starts among faults at p99, before | 1.00 s | 1.80 s | 1.49 s |
+| with the jury | 0.53 s | 2.34 s | 1.81 s |
+| slots in use for 6 s from a restart on old disks, before | 59% | 54% | 49% |
+| with the jury | 85% | 91% | 73% |
+| the same on empty disks, before | 71% | 58% | 52% |
+| with the jury | 85% | 91% | 87% |
+| slot-seconds lost in restores, before | 242 | 322 | 157 |
+| with the jury | 14 | 13 | 0 |
+| slot-seconds lost while the gate waited for leases, before | 35 | 38 | 14 |
+| with the jury | 92 | 190 | 114 |
+
+**Workers do keep fetching, but the worst share has not measurably risen. The aim is missed:** one run of three reached 94%, as before.
+
+- **The gate's wait takes back about half of the gain.** One worker that is lost in a restart now holds up every new grant. That made a start of 2.7 s in 28602. The rule is needed: without it `TestOldDisksGiveAwayNoHostThatARiderIsAsking` breaks politeness in three seeds of three.
+  The gate could trust its inventory again as soon as the jury has been quiet about each unheard lease. That is not built.
+- **A ride can lower the worst share.** While nobody fetched, nobody was owed anything. Now riders deliver slots, and the crawls of a frozen worker, which cannot move without a ledger, are owed their part. We think that this cost two giants 2 points in 28602.
+- **Most of the loss was never in restarts.** Lost holders and loading under a new token cost the worst giants 3 to 4 points, with or without rides.
+- One restart of two coordinators in 28601 had no ride. A worker was frozen and another had a lossy link, so too few jurors may have vouched.
+
+It has not met more than six workers. With 1,000, each juror would get 1,000 new connections within a second, and 2,000 calls or more in each second of a ride. If it cannot answer them, permits run out as they did before.
+
+## Wrong guesses
+- The test of old disks first passed with its rule taken out. The ride ended before the second crawl began, so the test now keeps the jury vouching.
+- The fault tests had no ride in some seeds, and we suspected the timing of the jury. Those seeds give a worker so little memory that it cannot go on without commits.
