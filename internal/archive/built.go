@@ -60,12 +60,12 @@ func (r *Records) Built(places []index.Place) (text built.Text, _ error) {
 			return text, err
 		}
 		text.Add(more)
-		room -= int64(len(more.Lines) + len(text.Lines)/64) // Each addition looks at all earlier lines.
+		room -= int64(len(more.Lines) + len(more.Links) + (len(text.Lines)+len(text.Links))/64) // Each addition looks at all earlier lines.
 	}
 	return text, nil
 }
 
-// BuiltTexts compares what scripts have built on the pages of any crawls. It is not safe for concurrent use.
+// BuiltTexts reads and compares what scripts have built on the pages of any crawls. It is not safe for concurrent use.
 type BuiltTexts struct {
 	ctx     context.Context
 	index   *Index
@@ -78,7 +78,7 @@ func (x *Index) BuiltTexts(ctx context.Context, sources func(crawl string) Sourc
 	return &BuiltTexts{ctx, x, x.Records(ctx, sources), map[string]*View{}}
 }
 
-// AreSame reports whether two pages have the same texts, route by route, or have none.
+// AreSame reports whether two pages have the same texts and embeds, route by route, or have none.
 func (b *BuiltTexts) AreSame(one, other index.Place) (bool, error) {
 	ours, err := b.placesOf(one)
 	if err != nil {
@@ -93,11 +93,20 @@ func (b *BuiltTexts) AreSame(one, other index.Place) (bool, error) {
 		if err != nil {
 			return false, err
 		}
-		if text, err := b.records.Built(theirs[i : i+1]); err != nil || text.Title != own.Title || text.Lines != own.Lines {
+		if text, err := b.records.Built(theirs[i : i+1]); err != nil || !text.ShowsTheSame(own) {
 			return false, err
 		}
 	}
 	return true, nil
+}
+
+// Of returns what scripts have built on a page and its routes.
+func (b *BuiltTexts) Of(page index.Place) (built.Text, error) {
+	places, err := b.placesOf(page)
+	if err != nil {
+		return built.Text{}, err
+	}
+	return b.records.Built(places)
 }
 
 func (b *BuiltTexts) placesOf(page index.Place) (_ []index.Place, err error) {

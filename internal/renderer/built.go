@@ -10,16 +10,17 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/archive/built"
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/renderer/browser"
 	"github.com/harborlight/fairshare/internal/web/pagetext"
 	"github.com/harborlight/fairshare/internal/web/signin"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// noteBuilt puts into the reply the lines that a page has shown and its source lacks, unless the source is another crawl's.
+// noteBuilt adds to a finished reply what a page has shown and its source lacks, unless the source is another crawl's.
 func (j *task) noteBuilt(ctx context.Context, name string, document record, result browser.Result, watched *watchedArchive, session *signin.Session) error {
-	shown := result.Text
-	if shown.Lines == "" {
+	shown, text := result.Text, &wire.BuiltText{Embeds: j.addedEmbeds(result), Links: j.seedsLinks(), UnixMs: time.Now().UnixMilli()}
+	if shown.Lines == "" && text.Embeds == "" && text.Links == "" {
 		return nil
 	}
 	c, err := j.archive.find(ctx, name)
@@ -32,10 +33,38 @@ func (j *task) noteBuilt(ctx context.Context, name string, document record, resu
 	}
 	hide := func(text string) string { return strings.ToValidUTF8(session.HideInText(text), "") }
 	if lines := built.Beyond(pagetext.Of(source), shown.Lines, built.MaxBytes); lines != "" {
-		j.Built = &wire.BuiltText{Page: c.Offset, Title: hide(shown.Title), Lines: hide(lines), UnixMs: time.Now().UnixMilli()}
-		j.Built.Sources = string(j.sourcesOf(ctx, watched.opened(), result.Needed, session))
+		text.Title, text.Lines, text.Sources = hide(shown.Title), hide(lines), string(j.sourcesOf(ctx, watched.opened(), result.Needed, session))
+	}
+	if text.Lines != "" || text.Embeds != "" || text.Links != "" {
+		text.Page, j.Built = c.Offset, text
 	}
 	return nil
+}
+
+// addedEmbeds tells apart the editions of a page whose scripts change only its pictures.
+func (j *task) addedEmbeds(result browser.Result) string {
+	var urls []string
+	for _, link := range result.Links {
+		if link.Hop == crawl.HopEmbed && !j.known[link] && !namesScript(link.URL) {
+			urls = append(urls, link.URL)
+		}
+	}
+	return built.DigestOf(urls)
+}
+
+// seedsLinks returns the links in the reply for a seed. A watch that searches this crawl can run the scripts
+// of its other pages again, but not those of a seed, of which it has its own edition.
+func (j *task) seedsLinks() string {
+	if !j.from.IsSeed() {
+		return ""
+	}
+	var urls []string
+	for link := range crawl.Links(j.Links).Each() {
+		if link.Hop == crawl.HopLink || link.IsLinkedFile() {
+			urls = append(urls, string(link.URL))
+		}
+	}
+	return strings.ToValidUTF8(strings.Join(urls, "\n"), "")
 }
 
 // wordless matches the types of pictures, sounds, films, fonts and styles.

@@ -143,10 +143,10 @@ func (j *task) render(ctx context.Context, terms *partition.Terms) error {
 	if j.from.IsPassed() { // The old crawl has made its requests, and has warned of what it lacks.
 		result, j.Incomplete = browser.Result{Links: result.Links, CalledFiles: result.CalledFiles, Routes: result.Routes, Forward: result.Forward}, false
 	}
-	if err := j.noteBuilt(ctx, name, document, result, watched, terms.Session); err != nil {
+	if err := j.finish(ctx, result, isLast); err != nil {
 		return err
 	}
-	return j.finish(ctx, result, isLast)
+	return j.noteBuilt(ctx, name, document, result, watched, terms.Session)
 }
 
 // sift takes out the links that a retry or a collection has no need of, and counts the latter's.

@@ -2,13 +2,18 @@
 //
 // For example, a page's source says only "Loading", and its script adds an article. The crawl then stores the article's
 // lines in a record of their own. The page's text is that of its source, followed by the lines of such records.
+// The record also says what else the scripts have added, as far as a later crawl or keep_days needs to know.
 //
 // The record is of the type metadata, and its block is application/warc-fields. Replay tools and indexers pass over such records.
 package built
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/harborlight/fairshare/internal/archive/warc"
@@ -21,9 +26,25 @@ const MaxBytes = 1 << 20
 type Text struct {
 	Title, Lines string
 	Sources      Sources
+	Embeds       string // the DigestOf the pictures, frames and other files that scripts have put on the page
+	Links        string // that a seed's scripts have written, one to a line
 }
 
-const titleField, lineField, sourceField = "title", "text", "source"
+const titleField, lineField, sourceField, embedsField, linkField = "title", "text", "source", "embeds", "link"
+
+// DigestOf names a set of URLs. It is empty if there are none.
+func DigestOf(urls []string) string {
+	if len(urls) == 0 {
+		return ""
+	}
+	sum := sha256.Sum256([]byte(strings.Join(slices.Compact(slices.Sorted(slices.Values(urls))), "\n")))
+	return hex.EncodeToString(sum[:16])
+}
+
+// ShowsTheSame reports whether two texts are of the same edition of a page.
+func (t Text) ShowsTheSame(other Text) bool {
+	return t.Title == other.Title && t.Lines == other.Lines && t.Embeds == other.Embeds
+}
 
 // Block returns the block of the text's record.
 func (t Text) Block() []byte {
@@ -35,6 +56,12 @@ func (t Text) Block() []byte {
 	for url := range t.Sources.Lines() {
 		fields.Add(sourceField, url)
 	}
+	if t.Embeds != "" {
+		fields.Add(embedsField, t.Embeds)
+	}
+	for url := range strings.FieldsSeq(t.Links) {
+		fields.Add(linkField, url)
+	}
 	return fields.Bytes()
 }
 
@@ -45,7 +72,7 @@ func Parse(record []byte) (t Text, _ error) {
 		return t, err
 	}
 	fields, err := io.ReadAll(block)
-	var lines, sources []string
+	var lines, sources, links []string
 	for field := range strings.SplitSeq(string(fields), "\r\n") {
 		switch name, value, _ := strings.Cut(field, ": "); name {
 		case titleField:
@@ -54,9 +81,13 @@ func Parse(record []byte) (t Text, _ error) {
 			lines = append(lines, value)
 		case sourceField:
 			sources = append(sources, value)
+		case embedsField:
+			t.Embeds = value
+		case linkField:
+			links = append(links, value)
 		}
 	}
-	t.Lines, t.Sources = strings.Join(lines, "\n"), SourcesOf(sources)
+	t.Lines, t.Sources, t.Links = strings.Join(lines, "\n"), SourcesOf(sources), strings.Join(links, "\n")
 	return t, err
 }
 
@@ -79,12 +110,10 @@ func Beyond(known, text string, room int) string {
 	return strings.TrimSuffix(strings.Join(lines, "\n"), "\n")
 }
 
-// Add appends the lines of a text that t lacks, up to MaxBytes. The first title stays.
+// Add appends the lines of a text that t lacks, up to MaxBytes. The first title and the first embeds stay.
 func (t *Text) Add(more Text) {
-	if t.Title == "" {
-		t.Title = more.Title
-	}
-	t.Sources = t.Sources.With(more.Sources)
+	t.Title = cmp.Or(t.Title, more.Title)
+	t.Sources, t.Embeds, t.Links = t.Sources.With(more.Sources), cmp.Or(t.Embeds, more.Embeds), Join(t.Links, more.Links)
 	t.Lines = Join(t.Lines, Beyond(t.Lines, more.Lines, MaxBytes-len(t.Lines)))
 }
 

@@ -7,9 +7,11 @@ package pipeline
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/backlogs"
+	"github.com/harborlight/fairshare/internal/archive/built"
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -47,7 +49,7 @@ func (s *sifter) searchUnlisted(seed crawl.Entry, recent []collection.Capture) {
 	if len(unlisted) == 0 {
 		return
 	}
-	// The search cannot find all that the backlog had, such as the links that a seed's script wrote. A run without a mark is yet to be listed.
+	// The search cannot find all that the backlog had, such as the links that scripts wrote on an old run's inner pages. A run without a mark is yet to be listed.
 	mark := s.backlogMark(recent)
 	if slices.ContainsFunc(unlisted, func(r unlistedRun) bool { return r.Head.BacklogMark != "" && r.Head.BacklogMark != mark }) {
 		s.result.Warnings = append(s.result.Warnings, string(crawl.WarnBacklogGaps))
@@ -182,7 +184,11 @@ func (q *unlistedSearch) searchPages(run *earlierRun, render bool) {
 			if page == nil || way.IsSeed() && page.Status/100 == 3 { // Where a seed led then must not widen the scope now.
 				continue
 			}
-			links := crawl.Links(page.Links).Without(func(link crawl.Link) bool { return !q.isNew(way.Follow(link)) })
+			all := crawl.Links(page.Links)
+			if e := index.Decode(rows[i]); way.IsSeed() {
+				all = q.withScriptsLinks(all, run.Crawl, &e, way)
+			}
+			links := all.Without(func(link crawl.Link) bool { return !q.isNew(way.Follow(link)) })
 			left := &wire.Result{Links: asBacklog(links), Charset: page.Charset}
 			if render && !way.IsSeed() && (page.NeedsBrowser || q.terms.Spec.Render == crawl.RenderAll) {
 				left.Status, left.Scripts, left.NeedsBrowser, left.Names = page.Status, page.Scripts, page.NeedsBrowser, page.Names
@@ -190,6 +196,29 @@ func (q *unlistedSearch) searchPages(run *earlierRun, render bool) {
 			q.counting(func() { q.addLeftover(way, left) })
 		}
 	}
+}
+
+// withScriptsLinks adds the links that a seed's scripts wrote in an earlier run, as far as they are in this run's scope.
+func (q *unlistedSearch) withScriptsLinks(written crawl.Links, id string, e *index.Entry, seed crawl.Entry) crawl.Links {
+	var text built.Text
+	q.persist(func(ctx context.Context) (err error) {
+		text, err = q.shared.cfg.Index.BuiltTexts(ctx, q.shared.cfg.Archives).Of(e.Place(id))
+		return err
+	})
+	var links crawl.LinksBuilder
+	for link := range written.Each() {
+		links.AddLink(link)
+	}
+	q.match(func(m crawl.Matcher, proceed func() bool) {
+		for url := range strings.FieldsSeq(text.Links) {
+			if !proceed() {
+				return
+			} else if link, skip := q.terms.Scope.MatchingWith(m).Admit(seed, crawl.Link{URL: []byte(url), Hop: crawl.HopLink}); skip == "" {
+				links.AddLink(link)
+			}
+		}
+	})
+	return links.Links()
 }
 
 // pagesOf returns the pages of a run whose links may lie within max_depth, the shallowest first.
