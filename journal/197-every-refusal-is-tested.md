@@ -18,7 +18,7 @@ A teaser or a lone notice has the status 200, so only a comparison could show it
 - A second `GET` asks for a saved page again, which the first promise forbids.
 - A `HEAD` after the `GET` gives only a length, and a page that is sent in chunks has none. Lengths also differ at sound sites, by a banner for newcomers or a list of pages lately seen, so a warning would need a threshold. A sample would miss a lone notice.
 
-These kinds stay in [the limits](../docs/limits.md#cookies-and-signed-in-crawls). [Entry 279](279-short-pages-are-measured.md) finds many of them.
+These kinds stay in [the limits](../docs/limits.md#cookies-and-signed-in-crawls). [Entry 279](279-short-pages-are-measured.md) found many of them, at [too high a cost](292-teasers-are-not-measured.md).
 
 ## Tests that were replaced
 | test | in its place |

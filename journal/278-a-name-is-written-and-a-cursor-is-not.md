@@ -27,4 +27,4 @@ So the second rule is one more condition, and replaces none.
 - A list that takes any text for a page, and numbers its pages as `p1`, `p2`, is now stopped by the bound of 100 queries, and not by its second tripwire.
 
 ## What is left
-A counter still passes after three reads if its digest is computed, or comes in the answer to a POST. So it does if the digest is only in a kept script of an inner frame, or of a page whose calls are synchronous. The first two are in [the limits](../docs/limits.md#requests-that-change-a-site).
+A counter still passes after three reads if its digest is computed, or comes in the answer to a POST. So it does if the digest is only in a kept script of an inner frame, or of a page whose calls are synchronous. A tripwire for each call would tell them all from batches, so [bug 2402](bugs/2402-counter-after-three-digests.md) stays open.

@@ -1,5 +1,7 @@
 # 279. The shortest pages of a site with sessions are measured
 
+This design was taken out again before any release: see [entry 292](292-teasers-are-not-measured.md). The code is [an experiment](experiments/279-measure-short-pages.patch).
+
 ## The problem
 Each page has [a visitor of its own](160-one-visitor-for-each-page.md). A site that shows newcomers a teaser, or a lone "begin a search", was saved wrongly and without a warning.
 [Entry 197](197-every-refusal-is-tested.md) declined to compare lengths, for three reasons. Two of them have an answer.
@@ -42,7 +44,7 @@ None of these was built.
 At first a page was measured even if it got no id itself. Behind a wall of consent the visitor then walked through the link that agrees. Such pages already warn, so they are now spared.
 
 ## A judge that was widened
-`judgeHeads` in `lab/e2e` allowed a host two `HEAD`s, and two more for each repeated `GET`. Two sites with sessions now get five and eight. The judge counts the `HEAD`s that measure apart, and allows them only where inner pages set cookies. Its bound on all others is unchanged. In sum it is less strict than before, and no independent check has looked at it yet.
+`judgeHeads` in `lab/e2e` allowed a host two `HEAD`s, and two more for each repeated `GET`. Two sites with sessions now get five and eight. The judge counts the `HEAD`s that measure apart, and allows them only where inner pages set cookies. Its bound on all others is unchanged. In sum it is less strict than before. The old judge is back.
 
 ## What is left
-[The limits](../docs/limits.md#cookies-and-signed-in-crawls) list the misses. A box of pages lately seen that only inner pages have gives a false warning: its lengths are those of a teaser.
+It misses a site that gives no length for `HEAD`, a page whose length varies, a page after a shorter one, and a check that other crawls cut short. A box of pages lately seen that only inner pages have gives a false warning: its lengths are those of a teaser.

@@ -149,6 +149,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 146 | [Two visitors are compared](146-two-visitors-compared.md), which 160 has replaced |
 | 160 | [One visitor for each page](160-one-visitor-for-each-page.md) |
 | 279 | [The shortest pages of a site with sessions are measured](279-short-pages-are-measured.md) |
+| 292 | [Teasers are not measured](292-teasers-are-not-measured.md) |
 | 161 | [The user decides about a session](161-the-user-decides-about-a-session.md) |
 | 144 | [When an edition may go](144-when-an-edition-may-go.md) |
 | 163 | [A stored backlog](163-a-stored-backlog.md) |
@@ -256,6 +257,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 270 | [A divided crawl has a head for each part, and one record](270-a-head-for-each-part.md) |
 | 271 | [The model of a divided crawl, with garbage and redirects](271-the-model-with-garbage-and-redirects.md) |
 | 275 | [A backlog keeps claims](275-a-backlog-keeps-claims.md) |
+| 293 | [A record of the links and embeds that scripts add](293-what-else-scripts-add.md) |
 | 281 | [Changes are worked out when they are asked for](281-changes-are-never-stored.md) |
 
 ## Bugs

@@ -51,7 +51,7 @@ func (p *results) applyResult(now time.Time, t *task, result *wire.Result) {
 		if t.firstAnswer != nil && !wasTurnedAway(t) {
 			p.chains.judgeLaterAnswer(now, t, result.Redirect.GetTarget())
 		} else if !result.WantsCookies || !p.jars.askWithInnerCookies(now, t, "") {
-			t.item.Details = crawl.Details(result.Details).With(crawl.WayToPage, "")
+			t.item.Details = crawl.Details(result.Details)
 			p.queue.putBack(t)
 		}
 	case wire.Outcome_UNSENT:

@@ -46,26 +46,12 @@ func (p *jars) planWalk(now time.Time, t *task, all cookies.List) {
 	if !p.hasOwnVisitor(t) || details.Get(crawl.OwnIDs) != "" || len(chainOf(t.item.Entry).HeldIds) > 0 || len(all.IDs().For(now, t.item.URL)) == 0 {
 		return
 	}
-	t.item.Details = details.With(crawl.WayToIDs, p.wayTo(t))
-}
-
-// wayTo returns the URLs by which a new visitor comes to a task's page: those of its seed, and the page with the link.
-func (p *jars) wayTo(t *task) string {
 	way := slices.Clone(p.cookies.Way(cookies.FromSeed(t.item.Seed), t.host.name))
-	if via := t.item.Via; via != "" && !slices.Contains(way, via) && t.item.Details.Get(crawl.Chain) == "" {
+	if via := t.item.Via; via != "" && !slices.Contains(way, via) && details.Get(crawl.Chain) == "" {
 		way = append(way, via)
 	}
 	way = slices.DeleteFunc(way, func(url string) bool { return weburl.Host(url) != t.host.name || !p.triage.isStillAllowed(url) })
-	return strings.Join(way, " ")
-}
-
-// wayToMeasure is wayTo for a link that a newcomer follows at a site with sessions, and otherwise empty. See pipeline/teasers.go.
-func (p *jars) wayToMeasure(t *task, lacked cookies.List) string {
-	details := t.item.Details
-	if !lacked.HasSession() || !p.hasOwnVisitor(t) || !t.item.IsLink() || wasTurnedAway(t) || details.Get(crawl.Method)+details.Get(crawl.OwnIDs) != "" || details.Has(crawl.NoAction) {
-		return ""
-	}
-	return p.wayTo(t)
+	t.item.Details = details.With(crawl.WayToIDs, strings.Join(way, " "))
 }
 
 // holdBackIDs takes the cookies that a link's redirect has set, and returns those that the target gets at first.

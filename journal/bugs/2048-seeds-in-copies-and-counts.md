@@ -11,4 +11,4 @@ Still wrong: `progress.failed` counts the try by https of a seed without a schem
 
 The count is not mended. To subtract `other_scheme` from `failed` and from `discovered` would make `discovered` fall, since it rises when the URL by http is queued. To leave that URL out of `discovered` from the start needs a stored note of each pair that is still open, and the frontier cannot say at once whether the URL is new. If it is also a seed or a link, `discovered` has already shown both.
 
-**Test.** `TestACrawlGivesBackAllItsSeedsBeforeAndAfterItsListIsDeleted` in `internal/faulttest`, and `TestACopyHasAllTheSeedsOfALongListThatTheCrawlHasNotTried` in the dashboard. `TestASeedWithoutASchemeThatHTTPHasServedDoesNotCountAsFailed` is expected to fail.
+**Test.** `TestACrawlGivesBackAllItsSeedsBeforeAndAfterItsListIsDeleted` in `internal/faulttest`, and `TestACopyHasAllTheSeedsOfALongListThatTheCrawlHasNotTried` in the dashboard. `TestASeedWithoutASchemeThatHTTPHasServedDoesNotCountAsFailed` and `TestACancelledCrawlKnowsTheListedSeedsThatItNeverCameTo` are expected to fail.

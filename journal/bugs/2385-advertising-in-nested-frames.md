@@ -8,6 +8,6 @@ Status: mended
 
 **Cause.** A queued URL knows only what embedded it. So `getsAds` cannot tell which page an inner frame belongs to, and fetches in doubt.
 
-**Fix.** An embed hands 16 bytes that name its page to its own frames, and to the target of its redirect. The verdict itself is not handed down, since a page without advertising must not use up the sample. Links that are named like files get nothing, so a style sheet that another has imported still fetches in doubt.
+**Fix.** An embed hands 16 bytes that name its page to its own frames and style sheets, and to the target of its redirect. The verdict itself is not handed down, since a page without advertising must not use up the sample. Links that are named like other files get nothing.
 
 **Test.** `TestABannerInAFramesFrameIsSampled` in `internal/renderer`.

@@ -8,8 +8,8 @@ Status: mended
 
 **Cause.** Pruning compares only the status and the digest of the page's source. The text that scripts built goes with its page.
 
-**Fix.** Two captures say the same only if their scripts have also built the same title and lines, route by route. That holds for the later copy that stands for a capture, and for the captures around a change. A text that cannot be read stands for no other.
+**Fix.** Two captures say the same only if their scripts have also built the same title and lines, and have added the same embeds, route by route. That holds for the later copy that stands for a capture, and for the captures around a change. A text that cannot be read stands for no other.
 
-**Cost.** A page whose script shows the time is never pruned, like one whose source does. Pruning looks up the built texts of each page that it would take. A script that changes only a picture builds no other text, so its page is still pruned, and each picture stays at its own URL.
+**Cost.** A page whose script shows the time is never pruned, like one whose source does. Pruning looks up the built texts of each page that it would take. Captures from before format 14 have no record of their embeds, so only their texts are compared. See [entry 293](../293-what-else-scripts-add.md).
 
-**Test.** `TestKeepDaysLeavesEachEditionThatScriptsBuilt` and `TestKeepDaysTakesTheCopiesOfAnEditionThatScriptsBuilt` in `internal/faulttest`.
+**Test.** `TestKeepDaysLeavesEachEditionThatScriptsBuilt`, `TestKeepDaysLeavesTheEditionsThatDifferOnlyInAScriptsPicture` and `TestKeepDaysTakesTheCopiesOfAnEditionThatScriptsBuilt` in `internal/faulttest`.

@@ -1,6 +1,7 @@
 # 2402. A counter is sent after three reads that differ only in a digest
 
-Status: mended
+Status: partly mended
+Still wrong: The counter is still sent if a script computes its digest, if the digest comes in the answer to a POST, or if it is only in a cached script of an inner frame or of a page with synchronous calls.
 
 **Showed as:** If a page reads with three POSTs that differ only in a digest, a fourth POST with another digest is sent, even if it only counts a view.
 
@@ -12,4 +13,4 @@ Status: mended
 
 **Fix.** A word that the page has got by GET is no cursor, and calls that differ in a word share no tripwire. See [entry 278](../278-a-name-is-written-and-a-cursor-is-not.md), which also says what is left.
 
-**Test.** `TestReadsAreSentAndACounterIsNotAlthoughAllDifferOnlyInADigest` in `internal/renderer/browser`.
+**Test.** `TestReadsAreSentAndACounterIsNotAlthoughAllDifferOnlyInADigest` in `internal/renderer/browser`. `TestACounterIsNotSentIfItsDigestIsComputed` is expected to fail.

@@ -412,7 +412,6 @@ type hit struct {
 	host, path, agent string
 	start, end        time.Time
 	head              bool
-	plain, setsCookie bool // whether it asked for no compression, and what its answer did
 }
 
 func newInternet(t *testing.T) *internet {
@@ -433,7 +432,7 @@ func (web *internet) site(host string, r routes) (seed string) {
 }
 
 func (web *internet) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	h := &hit{host: r.Host, path: r.RequestURI, agent: r.UserAgent(), head: r.Method == http.MethodHead, plain: r.Header.Get("Accept-Encoding") == "identity"}
+	h := &hit{host: r.Host, path: r.RequestURI, agent: r.UserAgent(), head: r.Method == http.MethodHead}
 	if host, _, err := net.SplitHostPort(r.Host); err == nil {
 		h.host = host
 	}
@@ -444,7 +443,7 @@ func (web *internet) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer func() {
 		web.mu.Lock()
 		defer web.mu.Unlock()
-		h.end, h.setsCookie = time.Now(), w.Header().Get("Set-Cookie") != ""
+		h.end = time.Now()
 	}()
 	switch {
 	case site[h.path] != nil:

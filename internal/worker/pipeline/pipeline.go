@@ -109,7 +109,6 @@ type Pipeline struct {
 	shared    *Resources
 	userAgent string // unless the crawl has its own
 	listed    listedCrawls
-	shortest  shortestPages
 
 	// These are the crawl's parts of the shared resources.
 	flow      *share.Flow
