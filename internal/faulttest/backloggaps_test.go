@@ -173,13 +173,55 @@ func TestLinksThatASeedsScriptWroteFollowTheirCrawlIntoACollection(t *testing.T)
 		n.ended(c)
 		n.move(c, "news")
 		n.edit(func() { o.listed, o.articles = 2, 22 })
-		n.crawl(o, onlyNew+`, "render": "all"`)
-		var breach error
-		if n.timesAsked(o, "/story/20") == 0 {
-			breach = fmt.Errorf("the run has not asked for %s", o.url("/story/20"))
-		}
-		knownbug.Shows(t, "2042", breach)
+		n.crawl(o, onlyNew+`, "render": "all", "scope": {"exclude": ["/story/19$"]}`)
+		n.wantAskedFor(o, "/story/20", true)
+		n.wantAskedFor(o, "/story/19", false)
 	})
+}
+
+func TestLinksThatASeedsScriptWroteOutlastTheLossOfEveryCopyOfTheBacklog(t *testing.T) {
+	t.Parallel()
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		n.startRenderer()
+		const watch = onlyNew + `, "render": "all"`
+		o := n.open(outlet{listed: 20, articles: 20, scripted: true})
+		n.crawl(o, watch+`, "limits": {"max_pages": 14}`)
+		n.wantAskedFor(o, "/story/20", false)
+		time.Sleep(10 * time.Minute)
+		n.loseBacklogs()
+		n.restart("w0")
+		n.edit(func() { o.listed, o.articles = 2, 22 })
+		n.crawl(o, watch)
+		n.wantWhole(o, 1, 22)
+	})
+}
+
+func TestAWatchGetsWhatACrawlOfOtherSeedsHadLeftPendingBeforeItWasMovedIn(t *testing.T) {
+	t.Parallel()
+	for _, movedIn := range []bool{false, true} {
+		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+			o := n.openWithSection(0)
+			n.links(o, "/", "/archive")
+			n.links(o, "/archive", stories(1, 20)...)
+			var c api.Crawl
+			home := map[bool]string{false: `"collection": "news", `}[movedIn]
+			n.call("POST /v1/crawls", fmt.Sprintf(`{"seeds": [%q], %s"scope": {"kind": "host"}, "limits": {"max_pages": 8}}`, o.url("/archive"), home), &c)
+			if n.ended(c); movedIn {
+				n.move(c, "news")
+			}
+			n.links(o, "/archive")
+			n.crawl(o, onlyNew)
+			var breach error
+			if n.timesAsked(o, "/story/20") == 0 {
+				breach = fmt.Errorf("the run has not asked for %s", o.url("/story/20"))
+			}
+			if movedIn {
+				knownbug.Shows(t, "2042", breach)
+			} else if breach != nil {
+				t.Error(breach)
+			}
+		})
+	}
 }
 
 func TestAWatchDoesNotFetchWithdrawnPagesThatItNeverFound(t *testing.T) {

@@ -2,10 +2,13 @@ package faulttest
 
 import (
 	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func TestARetryKeepsAHostWhoseOnlyListedSeedWasExcluded(t *testing.T) {
@@ -33,5 +36,35 @@ func TestARetryKeepsAHostWhoseOnlyListedSeedWasExcluded(t *testing.T) {
 		if n.call("GET /v1/crawls/"+c.ID+"/report?top=10", "", &report); report.Total.Failed != 1 || len(report.Errors) != 1 || retry.SeedCount != 1 {
 			t.Errorf("the report has %+v, and the retry has %d seeds", report, retry.SeedCount)
 		}
+	})
+}
+
+func TestACancelledCrawlKnowsTheListedSeedsThatItNeverCameTo(t *testing.T) {
+	t.Parallel()
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		o := n.open(outlet{articles: 40, latency: 20 * second})
+		var seeds string
+		for _, path := range stories(1, 30) {
+			seeds += o.url(path) + "\n"
+		}
+		var list struct{ ID string }
+		n.call("POST /v1/seed-lists", seeds, &list)
+		var c api.Crawl
+		n.call("POST /v1/crawls", fmt.Sprintf(`{"seed_list": %q, "scope": {"kind": "page"}}`, list.ID), &c)
+		n.await("it has saved some", func() bool { n.call("GET /v1/crawls/"+c.ID, "", &c); return c.Progress.Saved > 0 })
+		n.call("POST /v1/crawls/"+c.ID+"/cancel", "", nil)
+		count := func() int {
+			return len(strings.Fields(n.ask(&n.api, "GET /v1/crawls/"+c.ID+"/seeds", "").Body.String()))
+		}
+		if got := count(); got != 30 {
+			n.Fatalf("with its list it knows %d seeds", got)
+		}
+		n.call("DELETE /v1/seed-lists/"+list.ID, "", nil)
+		time.Sleep(time.Hour)
+		var breach error
+		if got := count(); got != 30 {
+			breach = fmt.Errorf("it knows %d of 30 seeds", got)
+		}
+		knownbug.Shows(t, "2048", breach)
 	})
 }

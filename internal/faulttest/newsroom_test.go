@@ -153,6 +153,9 @@ func (outletBrowser) Render(ctx context.Context, page browser.Page, saved browse
 		for _, story := range regexp.MustCompile(`/story/\d+`).FindAllString(string(text), -1) {
 			result.Links = append(result.Links, browser.Link{URL: origin + story, Hop: crawl.HopLink})
 		}
+		if _, picture, has := strings.Cut(string(text), "\r\n\r\nonly the picture "); has {
+			result.Text, result.Links = built.Text{}, append(result.Links, browser.Link{URL: origin + picture, Hop: crawl.HopEmbed})
+		}
 	}
 	return result, nil
 }

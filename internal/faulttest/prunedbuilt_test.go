@@ -46,3 +46,23 @@ func TestKeepDaysTakesTheCopiesOfAnEditionThatScriptsBuilt(t *testing.T) {
 		}
 	})
 }
+
+func TestKeepDaysLeavesTheEditionsThatDifferOnlyInAScriptsPicture(t *testing.T) {
+	t.Parallel()
+	for stay, pictures := range map[int][]int{4: {1, 2, 3, 4}, 1: {1, 1, 1, 1}} {
+		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+			n.restart("r0")
+			o := n.open(outlet{scripted: true})
+			var editions []func()
+			for _, picture := range pictures {
+				editions = append(editions, func() {
+					o.special = map[string][2]string{"/": {"text/html", `<script src="/app.js"></script>`}, "/data/": {"application/json", fmt.Sprintf("only the picture /cartoon-%d.jpg", picture)}}
+				})
+			}
+			n.pruneRuns(o, `"render": "all"`, editions...)
+			if pages := n.captures(o.url("/")); len(pages) != stay {
+				t.Errorf("%d captures stay of the editions %v", len(pages), pictures)
+			}
+		})
+	}
+}

@@ -3,6 +3,7 @@ package partition
 // This file decides which pages get their advertising. It judges the links in a page's text, and a renderer those of the page's scripts.
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 	"strings"
@@ -75,7 +76,13 @@ func (p *intake) getsAds(from crawl.Entry) bool {
 	return len(key) != sampleKeyBytes || p.adSample.takes(key) || isSeed
 }
 
-// withPage tells the frames of a frame, and the target of its redirect, which page they are a part of.
+// mayEmbed reports whether a URL is named like a page or a style sheet.
+func mayEmbed(url []byte) bool {
+	path, _, _ := bytes.Cut(url, []byte("?"))
+	return !crawl.IsNamedLikeAFile(url) || bytes.HasSuffix(path, []byte(".css"))
+}
+
+// withPage tells the frames and style sheets of an embed, and the target of its redirect, which page they are a part of.
 func withPage(from crawl.Entry, links crawl.Links) crawl.Links {
 	key, isSeed := sampleKey(from)
 	if isSeed || key == "" {
@@ -83,7 +90,7 @@ func withPage(from crawl.Entry, links crawl.Links) crawl.Links {
 	}
 	var told crawl.LinksBuilder
 	for link := range links.Each() {
-		if (link.Hop == crawl.HopEmbed || link.Hop == crawl.HopRedirect) && !crawl.IsNamedLikeAFile(link.URL) {
+		if (link.Hop == crawl.HopEmbed || link.Hop == crawl.HopRedirect) && mayEmbed(link.URL) {
 			link.Details = link.Details.With(crawl.PartOf, key)
 		}
 		told.AddLink(link)

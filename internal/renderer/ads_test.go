@@ -104,14 +104,20 @@ func TestABannerInAFramesFrameIsSampled(t *testing.T) {
 		case strings.HasPrefix(path, "/moved/"):
 			http.Redirect(w, r, "/last"+path, http.StatusFound)
 		case strings.HasPrefix(path, "/last/"):
-			fmt.Fprintf(w, `<!DOCTYPE html><img src="//ib.adnxs.com/deepest?%s">`, path)
+			fmt.Fprintf(w, `<!DOCTYPE html><img src="//ib.adnxs.com/deepest?%s"><link rel=stylesheet href="/first%[1]s.css">`, path)
+		case strings.HasPrefix(path, "/first/"):
+			w.Header().Set("Content-Type", "text/css")
+			fmt.Fprintf(w, `@import "/second%s";`, path)
+		case strings.HasPrefix(path, "/second/"):
+			w.Header().Set("Content-Type", "text/css")
+			fmt.Fprintf(w, `body{background:url(//ib.adnxs.com/imported?%s)}`, path)
 		}
 	})
 	request := localtest.Hasty("http://a.test/", "http://b.test/news/seed")
 	request.Render = new(crawl.RenderOff)
 	web.Finished(t, request)
 	got := web.take("GET")
-	for _, banner := range []string{"/top?", "/framed?", "/nested?", "/deepest?"} {
+	for _, banner := range []string{"/top?", "/framed?", "/nested?", "/deepest?", "/imported?"} {
 		if countWith(got, banner) != 4 {
 			t.Errorf("%s is not that of the seed and of three more pages: %q", banner, got)
 		}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func TestACallFitsAPatternOnlyIfItDiffersInNumbersOrInACursor(t *testing.T) {
@@ -133,4 +134,27 @@ func TestAListWhoseCursorIsNoNumberTakesFewLoads(t *testing.T) {
 			t.Errorf("%s: it found %v", name, got.Links)
 		}
 	}
+}
+
+func TestACounterIsNotSentIfItsDigestIsComputed(t *testing.T) {
+	t.Parallel()
+	b := start(t, roomy)
+	s := scripted(`const post = id => fetch('/api', {method: 'POST', body: JSON.stringify({id, page: 1})}).then(r => r.json());
+		const read = id => post(id).then(r => add('<a style="display:block" href=/item/' + id + '>' + r.title + '</a>'));
+		read('9f86d0').then(() => read('2c26b4')).then(() => read('fcde2b')).then(() => post('a7' + '77b'))`)
+	var got Result
+	for loads := 0; loads == 0 || len(got.Missed) > 0 && loads < maxLoads; loads++ {
+		got = s.renderOnce(t, b, Page{Clicks: crawl.ClicksSafe, Posts: crawl.PostsReads})
+		s.wait(Wait{Result: got})
+	}
+	if !slices.Contains(got.Links, Link{home + "item/fcde2b", crawl.HopLink}) {
+		t.Fatalf("it found only %v", got.Links)
+	}
+	var breach error
+	for url := range s.saved {
+		if strings.Contains(url, "a777b") {
+			breach = fmt.Errorf("the counter was sent: %s", url)
+		}
+	}
+	knownbug.Shows(t, "2402", breach)
 }
