@@ -267,6 +267,36 @@ func TestAWatchDoesNotFetchAgainWhatOnlyDeletedRunsKnewOf(t *testing.T) {
 	}
 }
 
+func TestAWatchDoesNotFetchAgainWhatOnlyDeletedRunsKnewOfWheneverTheBacklogHearsOfIt(t *testing.T) {
+	t.Parallel()
+	for _, order := range []string{"another crawl ends in between", "before the saver is listed", "the finder stays"} {
+		t.Run(order, func(t *testing.T) {
+			inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+				o, other := n.openWithSection(0), n.openWithSection(0)
+				n.links(o, "/", stories(1, 20)...)
+				finder := n.crawl(o, cutShort)
+				n.links(o, "/")
+				time.Sleep(time.Minute)
+				saver := n.submit(o, onlyNew)
+				for ; !saver.State.Ended(); time.Sleep(ms) {
+					n.call("GET /v1/crawls/"+saver.ID, "", &saver)
+				}
+				n.wantAskedFor(o, "/story/20", true)
+				if order == "another crawl ends in between" {
+					time.Sleep(time.Minute)
+				}
+				n.delete(saver)
+				n.crawl(other, onlyNew)
+				if time.Sleep(time.Minute); order != "the finder stays" {
+					n.delete(finder)
+				}
+				n.crawl(o, onlyNew)
+				n.wantAskedFor(o, "/story/20", order == "the finder stays")
+			})
+		})
+	}
+}
+
 func TestAWatchGetsWhatItHasSkippedForACrawlThatIsDeletedDuringTheRun(t *testing.T) {
 	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {

@@ -311,8 +311,8 @@ type BacklogEntry struct {
 	SavedAt       int64                  `protobuf:"varint,15,opt,name=saved_at,json=savedAt,proto3" json:"saved_at,omitempty"`      // when a crawl with other rules saved the link; zero if none has
 	DoubtedIn     string                 `protobuf:"bytes,16,opt,name=doubted_in,json=doubtedIn,proto3" json:"doubted_in,omitempty"` // the last crawl whose capture of the URL may have another URL's content
 	Refused       uint64                 `protobuf:"fixed64,18,opt,name=refused,proto3" json:"refused,omitempty"`                    // the ledger.Cipher.Fingerprint of the secrets that the site last refused for it. A run with others tries it at once
-	FoundIn       string                 `protobuf:"bytes,20,opt,name=found_in,json=foundIn,proto3" json:"found_in,omitempty"`       // the crawl that first listed it; empty once that has left the collection
-	SavedIn       string                 `protobuf:"bytes,21,opt,name=saved_in,json=savedIn,proto3" json:"saved_in,omitempty"`       // of a claim: the crawl that has the page; empty if that is not known
+	FoundIn       string                 `protobuf:"bytes,20,opt,name=found_in,json=foundIn,proto3" json:"found_in,omitempty"`       // the crawl that first listed it; "-" once that has left the collection
+	SavedIn       string                 `protobuf:"bytes,21,opt,name=saved_in,json=savedIn,proto3" json:"saved_in,omitempty"`       // of a claim: the crawl that has the page; empty if that is not known. In the list, "-" if such a crawl has left
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -18,6 +18,10 @@ import (
 // maxClaims and maxClaimBytes bound the claims of one backlog. The oldest go first.
 const maxClaims, maxClaimBytes = 100_000, 32 << 20
 
+// gone stands in an entry for a crawl that has left the collection. A link whose finder and saver are both gone is forgotten,
+// in whichever order the backlog hears of them. A link that nobody has saved outlasts its finder.
+const gone = "-"
+
 // Skipped returns the note by which a run tells its backlog of a page's links that it has left to a crawl which is no run of its watch.
 func Skipped(page crawl.Entry, links crawl.Links) []*wire.HeldPage {
 	if len(links) == 0 {
@@ -28,13 +32,15 @@ func Skipped(page crawl.Entry, links crawl.Links) []*wire.HeldPage {
 
 // claim notes that a link is not listed because a crawl has its page. The crawl is "" if it may be any.
 func (m *merger) claim(e *Entry, savedIn string) {
-	if e.GetFoundIn() == "" || WayOf(e).IsEmbed() || !m.TookUp && len(e.Waiting) == 0 { // A page keeps its embeds when their crawl leaves.
+	if e.GetFoundIn() == "" || e.FoundIn == gone || WayOf(e).IsEmbed() || !m.TookUp && len(e.Waiting) == 0 { // A page keeps its embeds when their crawl leaves.
 		return
 	}
 	e = proto.CloneOf(e)
 	e.SavedIn, e.SavedAt, e.Failures, e.Rest, e.Refused = savedIn, 0, 0, 0, 0
 	m.claims = m.claims.With(e)
 }
+
+func isForgotten(e *Entry) bool { return e.FoundIn == gone && e.SavedIn == gone }
 
 // WithClaims returns the claims of a backlog after some more. Of two for one link the older stays, unless the newer names the crawl that has saved it.
 func WithClaims(claims, more List) List {
@@ -77,7 +83,7 @@ func Reopen(list, claims List, leavers []string) (nextList, nextClaims List) {
 		switch {
 		case left[e.FoundIn]:
 		case e.SavedIn == "" || left[e.SavedIn]:
-			e.SavedIn, isOpen[KeyOf(e)], reopened = "", true, append(reopened, e)
+			e.SavedIn, isOpen[KeyOf(e)], reopened = gone, true, append(reopened, e)
 		default:
 			nextClaims = nextClaims.With(e)
 		}
@@ -86,9 +92,11 @@ func Reopen(list, claims List, leavers []string) (nextList, nextClaims List) {
 		if e.SavedAt != 0 && isOpen[KeyOf(e)] {
 			continue
 		} else if delete(isOpen, KeyOf(e)); left[e.FoundIn] {
-			e.FoundIn = ""
+			e.FoundIn = gone
 		}
-		nextList = nextList.With(e)
+		if !isForgotten(e) {
+			nextList = nextList.With(e)
+		}
 	}
 	for _, e := range reopened {
 		if isOpen[KeyOf(e)] {

@@ -20,11 +20,11 @@ func wantEntries(t *testing.T, what string, list List, want ...*Entry) {
 
 func TestALeaverReopensItsPagesAndEndsWhatItHasFound(t *testing.T) {
 	waiting := &Entry{Url: "waiting", Path: "L", SavedAt: 1}
-	list, claims := Reopen(listOf([]*Entry{link("pending", "gone", ""), link("both", "a", ""), waiting}), listOf([]*Entry{
-		link("saved", "a", "gone"), link("skipped", "a", ""), link("found", "gone", "b"), link("all its own", "gone", "gone"),
-		link("other", "a", "b"), link("both", "a", "gone"), link("waiting", "a", "gone"),
-	}), []string{"gone"})
-	wantEntries(t, "the list", list, link("pending", "", ""), link("both", "a", ""), link("saved", "a", ""), link("skipped", "a", ""), link("waiting", "a", ""))
+	list, claims := Reopen(listOf([]*Entry{link("pending", "leaver", ""), link("reopened", "leaver", gone), link("both", "a", ""), waiting}), listOf([]*Entry{
+		link("saved", "a", "leaver"), link("skipped", "a", ""), link("found", "leaver", "b"), link("all its own", "leaver", "leaver"),
+		link("other", "a", "b"), link("both", "a", "leaver"), link("waiting", "a", "leaver"),
+	}), []string{"leaver"})
+	wantEntries(t, "the list", list, link("pending", gone, ""), link("both", "a", ""), link("saved", "a", gone), link("skipped", "a", gone), link("waiting", "a", gone))
 	wantEntries(t, "the claims", claims, link("other", "a", "b"))
 }
 

@@ -167,6 +167,10 @@ func Merge(ctx context.Context, list List, r *Remains) (Merged, error) {
 		case isMet && m.hasSaved(e):
 			m.claim(e, m.Crawl)
 			next = withUnlessSpent(next, m.doneWith(e))
+		case isMet && m.hadSaved(e) && !WayOf(e).IsEmbed():
+			if e.SavedIn = gone; !isForgotten(e) {
+				next = next.With(m.rested(e))
+			}
 		case settled[key]:
 			m.claim(e, "")
 			next = withUnlessSpent(next, m.doneWith(e))
@@ -198,7 +202,7 @@ func (m *merger) doneWith(e *Entry) *Entry {
 	if len(others) == 0 {
 		return nil
 	}
-	e.Waiting, e.SavedAt, e.Failures, e.Rest, e.Refused = others, cmp.Or(e.SavedAt, m.Created.UnixNano()), 0, 0, 0
+	e.Waiting, e.SavedAt, e.SavedIn, e.Failures, e.Rest, e.Refused = others, cmp.Or(e.SavedAt, m.Created.UnixNano()), "", 0, 0, 0
 	return e
 }
 
@@ -274,9 +278,12 @@ func (o *outcome) answers(way crawl.Entry) bool { return way.IsEmbed() || !o.htm
 // hasSaved reports whether an entry may leave. A watch's capture always counts. Two kinds of capture by other crawls do not, so
 // that the watch looks the URL up first. One is of an embed, since only a watch's capture stays for the earlier page when its crawl
 // is deleted or moved. The other is of a page under other seeds, since that crawl may have followed none of its links.
-func (m *merger) hasSaved(e *Entry) bool {
+func (m *merger) hasSaved(e *Entry) bool { return !m.HasLeft && m.hadSaved(e) }
+
+// hadSaved is hasSaved, as it was before the crawl left the collection.
+func (m *merger) hadSaved(e *Entry) bool {
 	o := m.outcomes[keyOf(e.Url, false)]
-	return o != nil && !o.failed && !m.HasLeft && o.answers(WayOf(e)) && (m.TookUp || !WayOf(e).IsEmbed() && (!o.html || e.Seeds == m.Seeds))
+	return o != nil && !o.failed && o.answers(WayOf(e)) && (m.TookUp || !WayOf(e).IsEmbed() && (!o.html || e.Seeds == m.Seeds))
 }
 
 // rested counts the crawl among the runs that an entry sits out.
@@ -338,8 +345,8 @@ func (m *merger) entry(way crawl.Entry) *Entry {
 	if m.Retry == nil {
 		e.Seed, e.SeedKey = way.Seed, m.seedKeys[way.Seed]
 	}
-	if !m.HasLeft {
-		e.FoundIn = m.Crawl
+	if e.FoundIn = m.Crawl; m.HasLeft {
+		e.FoundIn = gone
 	}
 	from := m.originOf(way)
 	if e.Crawls = from.crawls; from.page != e.Via {
@@ -357,7 +364,7 @@ func (m *merger) entry(way crawl.Entry) *Entry {
 	if len(crawls) > maxLacking {
 		crawls = slices.Delete(crawls, 1, 1+len(crawls)-maxLacking)
 	}
-	e.Refused, e.FoundIn = old.Refused, old.FoundIn
+	e.Refused, e.FoundIn, e.SavedIn = old.Refused, old.FoundIn, "" // A further crawl knows of it now.
 	e.Failures, e.Rest, e.Crawls, e.Waiting, e.SavedAt, e.DoubtedIn = old.Failures, old.Rest, crawls, old.Waiting, 0, old.DoubtedIn
 	return m.waitingFor(e)
 }
