@@ -26,3 +26,6 @@ None of these was built.
 A rendered page that gains only embeds now has a record of some hundred bytes. A page whose scripts give a picture a new query in each run is never pruned, but its later captures are revisits. We have not measured either.
 
     FAIRSHARE_TEST_LONG=1 go test ./internal/faulttest -run 'SeedsScript|ScriptsPicture'
+
+## A judge that was replaced
+The simulated browser of `internal/faulttest` builds no text, so its storms had never met such a record. `compareRecords` took every record for a capture, although the index has kept these apart since format 13. It now wants the captures' rows to be exactly the other records, and the built rows to be exactly the last record of each page and route. Nobody else has checked that yet.

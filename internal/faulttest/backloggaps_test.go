@@ -66,7 +66,6 @@ func TestARunWarnsOnceIfItsBacklogMayBeIncomplete(t *testing.T) {
 	}
 }
 
-// No saved page shows these links, so only the backlog's claims can tell of them.
 func TestLinksThatASeedsScriptWroteComeBackWhenTheRunThatSavedThemLeaves(t *testing.T) {
 	t.Parallel()
 	for _, how := range []string{"deleted", "moved"} {
@@ -98,13 +97,33 @@ func TestLinksThatASeedsScriptWroteComeBackWhenTheRunThatSavedThemLeaves(t *test
 	}
 }
 
+// No search covers a crawl with other seeds, so only the backlog's claims can tell of its links.
+func TestLinksThatAnotherCrawlLeftComeBackWhenTheRunThatSavedThemIsDeleted(t *testing.T) {
+	t.Parallel()
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		o := n.openWithSection(0)
+		n.links(o, "/")
+		n.links(o, "/archive", stories(1, 20)...)
+		n.crawlFrom(`"scope": {"kind": "host"}, "limits": {"max_pages": 8}`, o.url("/archive"))
+		saver := n.crawl(o, onlyNew)
+		n.wantAskedFor(o, "/story/20", true)
+		time.Sleep(20 * time.Minute)
+		n.delete(saver)
+		n.crawl(o, onlyNew)
+		n.wantAskedFor(o, "/story/20", true)
+	})
+}
+
 func TestAShallowWatchKeepsItsPagesWhenADeeperCrawlIsDeleted(t *testing.T) {
 	t.Parallel()
-	for _, scripted := range []bool{false, true} {
+	for _, kind := range []string{"plain", "rendered", "scripted"} {
 		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
-			n.startRenderer()
-			const watch = onlyNew + `, "render": "all", "scope": {"max_depth": 1}`
-			o := n.open(outlet{listed: 2, scripted: scripted, special: map[string][2]string{}})
+			watch := onlyNew + `, "scope": {"max_depth": 1}`
+			if kind != "plain" {
+				n.startRenderer()
+				watch += `, "render": "all"`
+			}
+			o := n.open(outlet{listed: 2, scripted: kind == "scripted", special: map[string][2]string{}})
 			n.crawl(o, watch)
 			n.links(o, "/archive", "/year")
 			n.links(o, "/year", "/story/1", "/story/2", "/story/90")
@@ -121,6 +140,7 @@ func TestAShallowWatchKeepsItsPagesWhenADeeperCrawlIsDeleted(t *testing.T) {
 				n.Errorf("the run warns %+v", c.Warnings)
 			}
 			n.wantAskedFor(o, "/story/90", false)
+			n.wantAskedFor(o, "/story/1", true)
 			n.awaitCaptures(o.url("/story/1"), 1)
 		})
 	}

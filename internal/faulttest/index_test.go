@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/archive/warc"
 	"github.com/harborlight/fairshare/internal/coordinator/server"
 	"github.com/harborlight/fairshare/internal/store"
 )
@@ -56,8 +58,12 @@ func (u *user) compareIndex(x *archive.Index) error {
 
 func (u *user) compareRecords(ctx context.Context, x *archive.Index, source archive.Source, records []record) error {
 	var want []string
+	built := map[string]string{} // by page and route. These records are no captures, and only the last of each counts
 	for i, r := range records {
-		if kind := r.header.Get("WARC-Type"); kind != "request" && kind != "warcinfo" {
+		if on := r.header.Get(warc.FieldBuiltOn); on != "" {
+			page, _, _ := strings.Cut(on, " ")
+			built[on] = fmt.Sprint(page, " ", records[i-1].end, r.end)
+		} else if kind := r.header.Get("WARC-Type"); kind != "request" && kind != "warcinfo" {
 			want = append(want, fmt.Sprint(r.url(), " ", records[i-1].end, r.end))
 		}
 	}
@@ -79,6 +85,19 @@ func (u *user) compareRecords(ctx context.Context, x *archive.Index, source arch
 		if slices.Sort(got); !slices.Equal(got, want) {
 			u.c.breach("the rows %q of the index of %s are not its %d records", kind, u.crawlID(), len(want))
 		}
+	}
+	byPage, err := view.Built(ctx, 0, int64(last.end))
+	if err != nil {
+		return err
+	}
+	var got []string
+	for page, places := range byPage {
+		for _, place := range places {
+			got = append(got, fmt.Sprint(page, place.Offset, place.Offset+place.Length))
+		}
+	}
+	if slices.Sort(got); !slices.Equal(got, slices.Sorted(maps.Values(built))) {
+		u.c.breach("the index of %s has %q of what scripts built, and the archive %q", u.crawlID(), got, built)
 	}
 	_, found, err := x.Find(ctx, source, last.url())
 	if err == nil && !found && len(want) > 0 {
