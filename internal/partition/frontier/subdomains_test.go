@@ -8,10 +8,10 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/store/storetest"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
-// One host in ten is a domain of its own, and the others are subdomains of one blog host.
+// One host in ten is a domain of its own, and the others are subdomains of one blog host. A stretch of blogs counts if another domain
+// has waited for it. The one domain in a thousand that shares their bucket lies somewhere among them, as all did without buckets.
 func TestADomainWithManySubdomainsLeavesRoomForOtherDomains(t *testing.T) {
 	const hosts = 20_000
 	longestStretch := func(bucketed bool) (longest int) {
@@ -44,10 +44,9 @@ func TestADomainWithManySubdomainsLeavesRoomForOtherDomains(t *testing.T) {
 			h.drain(func(item Item) {
 				if given++; strings.Contains(item.URL, ".blogs.") {
 					stretch++
-				} else {
-					stretch = 0
+				} else if !bucketed || h.hasher.bucketOf([]byte(item.URL)) != h.hasher.bucketOf([]byte("http://blogs.example/")) {
+					longest, stretch = max(longest, stretch), 0
 				}
-				longest = max(longest, stretch)
 			})
 			if given != hosts {
 				t.Errorf("it has given %d of %d URLs", given, hosts)
@@ -55,12 +54,10 @@ func TestADomainWithManySubdomainsLeavesRoomForOtherDomains(t *testing.T) {
 		})
 		return longest
 	}
-	if n := longestStretch(false); n > hosts/2 {
+	if n := longestStretch(false); n > hosts/20 {
 		t.Errorf("without buckets, it gives %d blogs in a row", n)
 	}
-	var breach error
-	if n := longestStretch(true); n > hosts/2 {
-		breach = fmt.Errorf("it gives %d blogs in a row", n)
+	if n := longestStretch(true); n > hosts/20 {
+		t.Errorf("it gives %d blogs in a row", n)
 	}
-	knownbug.Shows(t, "2375", breach)
 }

@@ -25,7 +25,7 @@ const (
 var never = time.Unix(1<<40, 0)
 
 // The sweep goes round the ring of host ids and brings the waiting hosts that
-// it meets into the window, so none waits for longer than a lap.
+// it meets into the window, so none waits for longer than a lap. A lap may take several rounds: see crowding.go.
 type sweep struct {
 	position  uint64
 	ended     time.Time // of its last step
@@ -35,6 +35,8 @@ type sweep struct {
 
 	// No postponed host is due before dueAt. The same holds for lapDueAt and the hosts before position.
 	dueAt, lapDueAt time.Time
+
+	crowding crowding
 }
 
 // lookAgain notes that a postponed host, wherever it lies, may be due at that time.
@@ -231,12 +233,23 @@ func (s *stretch) wants(r record) bool {
 
 func (f *Frontier) applySweep(found *stretch, cost time.Duration) error {
 	s, hosts, before := &f.sweep, f.window.hosts, f.window.waiting
+	quota := crowdQuota(f)
 	for _, r := range found.found {
 		if !f.hasRoom() {
 			found.next, found.lapped = r.id, false
 			break
 		}
+		if found.outOfTurn {
+			f.bringIn(r)
+			continue
+		}
+		if next, isRoundOver := s.crowding.skipsTo(r.id, quota); next != 0 || isRoundOver {
+			found.next, found.lapped = next, isRoundOver
+			break
+		}
+		inWindow := f.window.hosts
 		f.bringIn(r)
+		s.crowding.brought += f.window.hosts - inWindow
 	}
 	if f.window.waiting != before || before != s.waiting || before == 0 {
 		s.emptyLaps, s.waiting = 0, f.window.waiting
@@ -248,8 +261,10 @@ func (f *Frontier) applySweep(found *stretch, cost time.Duration) error {
 	rest := searchRestFactor * cost / time.Duration(1+(f.window.hosts-hosts)/LinePlaces)
 	if found.lapped {
 		rest = max(rest, sweepInterval)
-		s.position, s.dueAt, s.lapDueAt = 0, s.lapDueAt, never
-		s.emptyLaps++
+		if s.position = 0; s.crowding.endRound() {
+			s.dueAt, s.lapDueAt = s.lapDueAt, never
+			s.emptyLaps++
+		}
 	}
 	s.searchAt = s.ended.Add(rest)
 	if s.emptyLaps > 3 {
