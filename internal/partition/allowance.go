@@ -15,7 +15,6 @@ type Allowance struct {
 
 	ceiling        int64 // the partition may have saved so many pages: see grant.go
 	savedElsewhere int64 // by other partitions
-	filesElsewhere int64 // that count against max_linked_files
 	archived       int64 // pages that the root has committed
 }
 
@@ -25,7 +24,7 @@ func limitsOf(spec *crawl.Spec) crawl.Limits { return spec.Limits }
 
 // hear takes what a root says of the other partitions, and how many pages it has committed.
 func (a *Allowance) hear(others *wire.Totals, archived int64) {
-	a.savedElsewhere, a.filesElsewhere, a.archived = others.GetSaved(), others.GetLinkedFiles(), archived
+	a.savedElsewhere, a.archived = others.GetSaved(), archived
 }
 
 // limitsPages reports whether the number of pages is limited.

@@ -86,8 +86,8 @@ func (p *Partition) connect() {
 		common:  &p.common,
 		changes: &p.commitLog.changes, closed: &p.departure.closed, commits: &p.departure.commits, handOver: &p.departure.handOver,
 		limits: &p.budget.limits, queue: &p.hosts.queue, redirects: &p.chains.redirects, renders: p.intake.renders,
-		rereads: p.intake.rereads, reserved: &p.lender.reserved, stopBy: &p.departure.stopBy,
-		carryover: &p.carryover, chains: &p.chains, departure: &p.departure,
+		rereads: p.intake.rereads, reserved: &p.lender.reserved, files: &p.intake.files, stopBy: &p.departure.stopBy,
+		carryover: &p.carryover, chains: &p.chains, departure: &p.departure, results: &p.results,
 	}
 	p.departure.departureNeeds = departureNeeds{
 		common: &p.common, durables: durables,

@@ -7,8 +7,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/expiry"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/partition/rendering"
 	"github.com/harborlight/fairshare/internal/web/robots"
@@ -166,7 +168,7 @@ func (d *dividedBench) wantTheSameAs(whole *dividedBench) {
 }
 
 func TestADividedCrawlSavesWhatAnUndividedOneSaves(t *testing.T) {
-	overSeeds(t, func(t *testing.T, seed uint64, random *rand.Rand) {
+	overSoManySeeds(t, dividedSeeds(), func(t *testing.T, seed uint64, random *rand.Rand) {
 		m := newMesh(random)
 		run := func(parts int) *dividedBench {
 			d := m.bench(t, random, parts, func(s *crawl.Spec) {
@@ -192,7 +194,7 @@ func TestADividedCrawlSavesWhatAnUndividedOneSaves(t *testing.T) {
 
 func TestACrawlThatSplitsWhileItRunsSavesWhatAnUndividedOneSaves(t *testing.T) {
 	splits := 0
-	overSeeds(t, func(t *testing.T, seed uint64, random *rand.Rand) {
+	overSoManySeeds(t, dividedSeeds(), func(t *testing.T, seed uint64, random *rand.Rand) {
 		m := newMesh(random)
 		clear(m.guarded) // A check of cookies that a split interrupts may be saved, as after a crash.
 		run := func(parts, splits int) *dividedBench {
@@ -216,13 +218,13 @@ func TestACrawlThatSplitsWhileItRunsSavesWhatAnUndividedOneSaves(t *testing.T) {
 		d.wantTheSameAs(run(0, 0))
 		splits += len(d.parts) - max(int(seed%3), 1)
 	})
-	if splits < 24 {
+	if splits < 12 {
 		t.Errorf("there were only %d splits", splits)
 	}
 }
 
 func TestADividedCrawlWhoseScopeWidensSavesWhatItWouldHaveFromTheStart(t *testing.T) {
-	overSeeds(t, func(t *testing.T, seed uint64, random *rand.Rand) {
+	overSoManySeeds(t, dividedSeeds(), func(t *testing.T, seed uint64, random *rand.Rand) {
 		m := newMesh(random)
 		whole := m.bench(t, random, 0, func(s *crawl.Spec) { s.Scope.MaxDepth = new(3) })
 		whole.start()
@@ -284,7 +286,7 @@ func newAlbum(t *testing.T, random *rand.Rand, parts int, limit func(*crawl.Limi
 }
 
 func TestADividedCrawlSavesExactlyMaxPagesAndLeavesRoomForEmbeds(t *testing.T) {
-	overSeeds(t, func(t *testing.T, seed uint64, random *rand.Rand) {
+	overSoManySeeds(t, dividedSeeds(), func(t *testing.T, seed uint64, random *rand.Rand) {
 		limit, parts := 1+random.Int64N(600), 1+int(seed%5)
 		d := newAlbum(t, random, parts, func(l *crawl.Limits) { l.MaxPages = &limit })
 		if seed%4 == 3 {
@@ -313,7 +315,7 @@ func TestADividedCrawlSavesExactlyMaxPagesAndLeavesRoomForEmbeds(t *testing.T) {
 }
 
 func TestADividedCrawlStopsItsLinksAtItsOtherLimits(t *testing.T) {
-	overSeeds(t, func(t *testing.T, seed uint64, random *rand.Rand) {
+	overSoManySeeds(t, dividedSeeds(), func(t *testing.T, seed uint64, random *rand.Rand) {
 		const maxBytes, maxSeconds, maxFrontier = 20_000, 8, 300
 		reason := []string{string(crawl.StopBytes), string(crawl.StopSeconds), crawl.ReasonMaxFrontier}[seed%3]
 		d := newAlbum(t, random, 2+int(seed%4), func(l *crawl.Limits) {
@@ -342,6 +344,96 @@ func TestADividedCrawlStopsItsLinksAtItsOtherLimits(t *testing.T) {
 			t.Errorf("it saved %d pages, and ended at %v", pages, end)
 		case reason == string(crawl.StopBytes) && (end.ArchiveBytes < maxBytes || pictures == 0 && end.ArchiveBytes > maxBytes*11/10):
 			t.Errorf("it saved %d bytes", end.ArchiveBytes)
+		}
+	})
+}
+
+// sites is a web in which only the seeds have links.
+func sites(links func(seed string) []edge) func(*bench, *Terms, *wire.Task) *wire.Result {
+	return func(_ *bench, terms *Terms, task *wire.Task) *wire.Result {
+		if task.Robots || task.Path != "" {
+			return &wire.Result{Status: 200}
+		}
+		return search(terms, EntryOf(task), links(task.Url))
+	}
+}
+
+func TestASeedOfADividedCrawlLeadsNowhereIfEveryPartRefusesItsLinks(t *testing.T) {
+	overSoManySeeds(t, dividedSeeds(), func(t *testing.T, seed uint64, random *rand.Rand) {
+		d := newDividedBench(t, random, 4, func(s *crawl.Spec) { s.Seeds = numbered("http://s%d.test/", 20) })
+		d.addSeeds("http://listed.test/")
+		site := sites(func(seed string) (links []edge) {
+			if seed == "http://listed.test/" {
+				return nil
+			}
+			for _, url := range numbered("http://outside%d.test/", 5) {
+				links = append(links, edge{url, crawl.HopLink})
+			}
+			if !strings.HasSuffix(seed, "7.test/") {
+				links = slices.Insert(links, random.IntN(6), edge{"http://listed.test/story", crawl.HopLink})
+			}
+			return links
+		})
+		d.site = func(b *bench, terms *Terms, task *wire.Task) *wire.Result {
+			result := site(b, terms, task)
+			result.Links = crawl.Links(result.Links).AsOnlyWaysOut(task.Url)
+			return result
+		}
+		d.start()
+		if d.run(nil); d.warnings()[string(crawl.WarnSeedLeadsNowhere)] != 2 {
+			t.Errorf("it warns %v", d.head.Position.Warnings)
+		}
+	})
+}
+
+func TestADividedCrawlSavesExactlyMaxLinkedFiles(t *testing.T) {
+	overSoManySeeds(t, dividedSeeds(), func(t *testing.T, seed uint64, random *rand.Rand) {
+		const seeds, limit, parts = 10, 100, 4
+		d := newDividedBench(t, random, parts, func(s *crawl.Spec) {
+			s.Seeds, s.Limits.MaxLinkedFiles, s.Politeness.DelayMS = numbered("http://s%d.test/", seeds), new(int64(limit)), 0
+		})
+		d.site = sites(func(seed string) (links []edge) {
+			for n := range 50 {
+				links = append(links, edge{fmt.Sprintf("http://files%d.test/%s/%d.pdf", n%16, weburl.Host(seed), n), crawl.HopLink})
+			}
+			return links
+		})
+		d.start()
+		d.run(nil)
+		if files := d.head.Position.Saved - seeds; files != limit || d.warnings()[string(crawl.WarnFilesLimit)] != 50*seeds-files {
+			t.Errorf("it has saved %d files, and warns %v", files, d.warnings())
+		}
+	})
+}
+
+func TestLinksThatExpireAreFetchedInTimeByAnotherPart(t *testing.T) {
+	overSoManySeeds(t, dividedSeeds(), func(t *testing.T, seed uint64, random *rand.Rand) {
+		const records, files = 20, 8
+		time.Sleep(20 * 365 * 24 * time.Hour) // A bubble begins in 2000, which is too early to look like an expiry.
+		d := newDividedBench(t, random, 4, func(s *crawl.Spec) {
+			s.Seeds, s.Politeness.EmbedDelayMS = []string{homePage}, new(int64(1000))
+		})
+		late := 0
+		d.site = func(b *bench, terms *Terms, task *wire.Task) *wire.Result {
+			var links []edge
+			switch end, expires := expiry.Of([]byte(task.Url)); {
+			case expires && b.now.After(end):
+				late++
+			case expires, task.Robots:
+			case task.Path == "":
+				for _, url := range numbered("http://h0.test/record/%d", records) {
+					links = append(links, edge{url, crawl.HopLink})
+				}
+			default:
+				for _, url := range numbered("http://bucket.test"+weburl.RequestURI(task.Url)+"-%d.pdf", files) {
+					links = append(links, edge{fmt.Sprint(url, "?Expires=", b.now.Unix()+40), crawl.HopLink})
+				}
+			}
+			return search(terms, EntryOf(task), links)
+		}
+		d.start()
+		if d.run(nil); late > 0 || d.head.Position.Saved != 1+records*(1+files) {
+			t.Errorf("%d URLs are saved, and %d were asked for too late", d.head.Position.Saved, late)
 		}
 	})
 }

@@ -1,7 +1,9 @@
 package partition
 
 import (
+	"cmp"
 	"encoding/json"
+	"flag"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -16,10 +18,20 @@ import (
 	"github.com/harborlight/fairshare/internal/gate"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// A division of benches is one crawl with a real root and real parts, or with one ordinary partition if it has no parts.
+var dividedSeedsFlag = flag.Uint64("divided.seeds", 0, "how many seeds each test of divided crawls runs")
+
+func dividedSeeds() uint64 {
+	if long.Wanted() {
+		return cmp.Or(*dividedSeedsFlag, 60)
+	}
+	return cmp.Or(*dividedSeedsFlag, 12)
+}
+
+// A dividedBench is one crawl with a real root and real parts, or with one ordinary partition if it has no parts.
 // It must run in a bubble. Rereadings and renderers see no more of the archive than their jobs promise.
 type dividedBench struct {
 	t      *testing.T
@@ -38,7 +50,6 @@ type dividedBench struct {
 
 	site        func(b *bench, terms *Terms, task *wire.Task) *wire.Result
 	renderer    func(terms *Terms, job *wire.RenderJob, archived map[string]int) *wire.RenderReply
-	requests    map[string]int
 	crashes     bool
 	splits      int // that are still to be ordered
 	memoryBytes int64
@@ -50,7 +61,7 @@ type partBench struct {
 }
 
 func newDividedBench(t *testing.T, random *rand.Rand, parts int, configure func(*crawl.Spec)) *dividedBench {
-	d := &dividedBench{t: t, random: random, store: storetest.New(), spec: crawl.DefaultSpec(), version: 1, memoryBytes: 64 << 20, spans: map[string][]string{}, requests: map[string]int{}}
+	d := &dividedBench{t: t, random: random, store: storetest.New(), spec: crawl.DefaultSpec(), version: 1, memoryBytes: 64 << 20, spans: map[string][]string{}}
 	configure(&d.spec)
 	d.head = &wire.Head{Partition: "c", Divided: parts > 0}
 	heads, secret := []*wire.Head{d.head}, make([]byte, 16)
@@ -254,7 +265,6 @@ func (d *dividedBench) reread(b *partBench, job *Rereading) {
 func (d *dividedBench) visit(b *partBench, v *wire.Visit, terms *Terms) {
 	end, p := &wire.VisitEnd{Visit: v.Id, LatencyNs: int64(time.Millisecond)}, b.p
 	for _, task := range v.Tasks {
-		d.requests[task.Url]++
 		result := d.site(b.bench, terms, task)
 		if result == nil {
 			end.Failure = &wire.Failure{Error: "connection refused"}

@@ -10,6 +10,9 @@ import (
 	"github.com/harborlight/fairshare/internal/wire/timing"
 )
 
+// answerPoll is how soon a host is looked at again that waits for the root's next answer.
+const answerPoll = 200 * time.Millisecond
+
 // newElsewhere takes the other partitions for busy, until the root has said otherwise.
 func newElsewhere(a *wire.Assignment) elsewhere {
 	if a.Head.Buckets == nil {
@@ -46,7 +49,15 @@ func (e *elsewhere) hasMailOut() bool {
 		return false
 	}
 	bytes, _ := e.post.Unsent()
-	return bytes > 0 || e.mailIsOut
+	return bytes > 0 || e.oldestMail > 0
+}
+
+// hasMailOutUpTo is hasMailOut for the links of the commits up to a sequence, which may be yet to come.
+func (c *common) hasMailOutUpTo(sequence int64) bool {
+	if c.committed.GetSequence() < sequence {
+		return c.hasMailOut()
+	}
+	return 0 < c.oldestMail && c.oldestMail <= sequence
 }
 
 // othersWork reports whether another partition has a host that is not overdue, or is about to.

@@ -27,6 +27,7 @@ const (
 //
 // Each such page starts a clock. If pages came faster than their files can be fetched, the files would queue until their time ran out.
 // So such a site gets one page in each visit, and none while its files wait at another host. At its own host they go first anyway.
+// If that host is another partition's, the files wait while they are in the mail, and then for as long as that partition says.
 // If only a browser finds the URLs, the site also gets no page while its last page awaits its render.
 // Only the holder's memory has this, and a new holder learns it again from the site's next page.
 type signingSites map[string]*signingSite
@@ -38,6 +39,8 @@ type signingSite struct {
 	rendersUntil time.Time // how long its pages wait for renders
 	lastPage     string
 	lastAt       time.Time
+	hasNamed     bool  // such URLs, since its pages were last checked
+	sentIn       int64 // the commit whose mail has the last of them, in a divided crawl
 }
 
 // note takes the links of a page that has been answered.
@@ -70,7 +73,7 @@ func (s *signingSites) noteLinks(now time.Time, page crawl.Entry, links crawl.Li
 		if isLate {
 			site.rendersUntil, end = now.Add(rendersLead), now.Add(rendersLead)
 		}
-		if end.After(site.until) {
+		if site.hasNamed = true; end.After(site.until) {
 			site.until = end
 		}
 		if host := string(weburl.HostBytes(link.URL)); host != name && len(site.hosts) < maxSignedHosts && !slices.Contains(site.hosts, host) {
@@ -100,12 +103,14 @@ func (p *results) checkExpiring(now time.Time, t *task, chosen int) verdict {
 	if site == nil || !now.Before(site.until) || t.goesFirst() || t.item.IsScout() || !t.failures.IsNew() {
 		return allowed
 	}
+	if site.hasNamed {
+		site.hasNamed, site.sentIn = false, p.committed.GetSequence()+2 // One commit may be on its way.
+	}
 	hasFilesWaiting := func(name string) bool {
-		h := p.queue.hosts[name]
-		if h == nil || h.trouble.InTrouble() || h.trouble.GivenUp() != "" || h.held || h.limit != "" {
-			return false
+		if p.post.Has("http://" + name + "/") {
+			return p.hasFilesWaiting(p.queue.hosts[name])
 		}
-		return len(h.pages) > 0 && h.pages[0].goesFirst() || p.frontier.Embeds(name) > 0
+		return p.hasMailOutUpTo(site.sentIn) || slices.Contains(p.others.GetExpiringAt(), digest(name))
 	}
 	if slices.ContainsFunc(site.hosts, hasFilesWaiting) || now.Sub(site.lastAt) < renderPatience && p.renders.Awaits(site.lastPage) {
 		t.host.trouble.Pause(now.Add(expiryPoll))
@@ -115,4 +120,24 @@ func (p *results) checkExpiring(now time.Time, t *task, chosen int) verdict {
 		return postponed
 	}
 	return allowed
+}
+
+// hasFilesWaiting reports whether a host, which may be nil, is working through URLs that go before its links.
+func (p *results) hasFilesWaiting(h *host) bool {
+	if h == nil || h.trouble.InTrouble() || h.trouble.GivenUp() != "" || h.held || h.limit != "" {
+		return false
+	}
+	return len(h.pages) > 0 && h.pages[0].goesFirst() || p.frontier.Embeds(h.name) > 0
+}
+
+// expiringHosts returns wire.PartStatus.ExpiringAt. Sites must not wait for a partition that waits for the pages which theirs has been granted.
+func (p *results) expiringHosts() (digests []uint64) {
+	maps.DeleteFunc(p.queue.expiring, func(name string, _ bool) bool { return !p.hasFilesWaiting(p.queue.hosts[name]) })
+	if left, limited := p.allowance.pagesGranted(p.counts.Saved); limited && left <= 0 {
+		return nil
+	}
+	for name := range p.queue.expiring {
+		digests = append(digests, digest(name))
+	}
+	return digests
 }

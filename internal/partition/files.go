@@ -16,6 +16,11 @@ import (
 type linkedFiles struct {
 	settled int64
 	open    map[uint64]bool // those that have a place and no outcome yet, by the digests of their URLs
+
+	// In a divided crawl:
+	allowed int64 // places, by the root's latest answer
+	wanted  int64 // by the latest report
+	waits   bool  // the latest file has found no place that it may take
 }
 
 // needsPlace is true of linked files. If the user has set the limit, it is also true of a file outside the scope to which a
@@ -38,19 +43,44 @@ func countSeeds(inSpec int, lists []*wire.SeedListRef) int64 {
 	return last.First + last.Seeds
 }
 
-// admit reports whether a URL may be asked for. It gives a linked file a place, if it has none and one is left.
-func (f *linkedFiles) admit(e crawl.Entry, a *assignment) bool {
-	if !needsPlace(e, a) || f.open[digest(e.URL)] {
-		return true
+func (f *linkedFiles) places() int64 { return f.settled + int64(len(f.open)) }
+
+// filesAhead is the most places that a partition of a divided crawl asks for before it needs them.
+const filesAhead = 1024
+
+func maxLinkedFiles(c *common) int64 {
+	return c.allowance.LinkedFiles(countSeeds(len(c.spec.Seeds), c.lists))
+}
+
+// report asks the root for places. It asks for ever fewer ahead as the limit comes near, so that no idle partition keeps any.
+func (f *linkedFiles) report(c *common) *wire.FilePlaces {
+	limit := maxLinkedFiles(c)
+	more := max(min(c.shareOf(limit-c.others.GetLinkedFiles()-f.places())/2, filesAhead), 0)
+	if f.waits {
+		more = max(more, 1)
 	}
-	if f.settled+int64(len(f.open))+a.allowance.filesElsewhere >= a.allowance.LinkedFiles(countSeeds(len(a.spec.Seeds), a.lists)) {
-		return false
+	f.wanted = f.places() + more
+	f.allowed = min(f.allowed, f.wanted)
+	return &wire.FilePlaces{Taken: f.places(), Wanted: f.wanted, Limit: limit}
+}
+
+// admit decides whether a URL may be asked for. It gives a linked file a place, if it has none and one is left.
+func (f *linkedFiles) admit(e crawl.Entry, c *common) verdict {
+	if !needsPlace(e, &c.assignment) || f.open[digest(e.URL)] {
+		return allowed
+	}
+	if f.places()+c.others.GetLinkedFiles() >= maxLinkedFiles(c) {
+		f.waits = false
+		return givenUp
+	}
+	if f.waits = c.isDivided() && f.places() >= f.allowed; f.waits {
+		return postponed
 	}
 	if f.open == nil {
 		f.open = map[uint64]bool{}
 	}
 	f.open[digest(e.URL)] = true
-	return true
+	return allowed
 }
 
 // settle takes any URL that has its outcome. A file may have been given a better way since it got its place.

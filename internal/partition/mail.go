@@ -99,6 +99,8 @@ func (p *division) takeMail(all []*wire.Mail) {
 
 // noteUnconfirmed must follow each change of the mailbox or the spans.
 func (p *division) noteUnconfirmed() {
-	p.mailIsOut, p.mailedEmbeds = len(p.mailbox.batches) > 0, p.mailbox.embeds
+	if p.oldestMail, p.mailedEmbeds = 0, p.mailbox.embeds; len(p.mailbox.batches) > 0 {
+		p.oldestMail = p.mailbox.batches[0].Sequence
+	}
 	p.isAhead = p.mailbox.bytes > maxUnconfirmedMailBytes || len(p.spans) > maxUnadoptedSpans
 }

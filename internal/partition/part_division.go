@@ -31,6 +31,7 @@ type divisionNeeds struct {
 	changes   *changes         // owned by commitLog
 	closed    *bool            // owned by departure
 	commits   *commitTimes     // owned by departure
+	files     *linkedFiles     // owned by intake
 	handOver  *handOver        // owned by departure
 	limits    *limits          // owned by budget
 	queue     *queue           // owned by hosts
@@ -46,6 +47,9 @@ type divisionNeeds struct {
 	}
 	chains interface {
 		discovered(admitted int64) int64
+	}
+	results interface {
+		expiringHosts() []uint64
 	}
 	departure interface {
 		ending() (wire.Ending, string)
@@ -64,7 +68,7 @@ type elsewhere struct {
 
 	adoptedBytes int64     // of its own records, that the crawl's archive has
 	adoptedURLs  int64     // likewise, saved or given up
-	mailIsOut    bool      // its committed mail has not all been taken
+	oldestMail   int64     // the sequence of its first batch that is not confirmed, or zero
 	mailedEmbeds int64     // in that mail
 	isAhead      bool      // it has so much that is not confirmed that it must wait for the root
 	heard        time.Time // when the root last answered this holder

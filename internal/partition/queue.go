@@ -39,6 +39,7 @@ type queue struct {
 	fetching int                   // visits at hosts that were well
 
 	census
+	expiring     map[string]bool // in a divided crawl, hosts from which URLs have lately been taken that expire
 	hangingBound hangingBound
 	window       window
 	domains      domains
@@ -101,6 +102,12 @@ func (p *hosts) takeFromFrontier(now time.Time, h *host, n int) {
 func (p *hosts) takeIn(now time.Time, h *host, item frontier.Item) {
 	if item.IsEmbed() {
 		p.queue.reserve.taken++
+	}
+	if q := &p.queue; p.isDivided() && item.Expires() && len(q.expiring) < maxSigningSites {
+		if q.expiring == nil {
+			q.expiring = map[string]bool{}
+		}
+		q.expiring[h.name] = true
 	}
 	t := p.queue.newTask(h, item)
 	if tries := p.history.triesOf(item.Key()); tries != nil {

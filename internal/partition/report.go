@@ -55,7 +55,8 @@ func (p *division) status(now time.Time) *wire.PartStatus {
 		Working:  mayGoOn || q.inPhase[working]+q.inPhase[resting] > 0 || q.window.unfinished() > 0,
 		Own:      stats.Unread || q.ownHosts > 0 || q.window.own() > 0,
 		Pending:  max(stats.Pending-int64(len(p.redirects.awaited)), 0),
-		Embeds:   q.reserve.waiting + p.frontier.UnreportedEmbeds() + unsentEmbeds,
+		Files:    p.files.report(p.common), ExpiringAt: p.results.expiringHosts(),
+		Embeds: q.reserve.waiting + p.frontier.UnreportedEmbeds() + unsentEmbeds,
 	}
 	if !*p.closed {
 		s.Wanted = max(-p.surplus(now), 0)
@@ -140,6 +141,7 @@ func (p *division) follow(now time.Time, a *wire.PartAnswer) {
 	}
 	p.others, p.heard = a.Others, now
 	p.allowance.hear(a.Others, a.Saved)
+	p.files.allowed = min(a.FilesAllowed, p.files.wanted)
 	readable := &wire.Position{Sequence: p.answer.AdoptedSequence, ArchiveBytes: p.answer.ArchiveBytes, Saved: p.adoptedURLs}
 	p.rereads.Readable(readable)
 	p.renders.Readable(readable)

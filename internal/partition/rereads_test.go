@@ -231,6 +231,10 @@ func overSeeds(t *testing.T, test func(t *testing.T, seed uint64, random *rand.R
 	if long.Wanted() {
 		seeds = 600
 	}
+	overSoManySeeds(t, seeds, test)
+}
+
+func overSoManySeeds(t *testing.T, seeds uint64, test func(t *testing.T, seed uint64, random *rand.Rand)) {
 	for seed := range seeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) { test(t, seed, rand.New(rand.NewPCG(seed, 46))) })

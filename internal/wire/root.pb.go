@@ -187,8 +187,10 @@ type PartStatus struct {
 	Own           bool        `protobuf:"varint,8,opt,name=own,proto3" json:"own,omitempty"`           // it has work at hosts that are no third parties
 	Pending       int64       `protobuf:"varint,9,opt,name=pending,proto3" json:"pending,omitempty"`   // URLs
 	Embeds        int64       `protobuf:"varint,10,opt,name=embeds,proto3" json:"embeds,omitempty"`    // pending or unsieved
-	Granted       int64       `protobuf:"varint,11,opt,name=granted,proto3" json:"granted,omitempty"`  // the most that it has heard of, under state.limit_version
-	Wanted        int64       `protobuf:"varint,12,opt,name=wanted,proto3" json:"wanted,omitempty"`    // pages beyond that, which it could save in the next few seconds
+	Files         *FilePlaces `protobuf:"bytes,13,opt,name=files,proto3" json:"files,omitempty"`
+	ExpiringAt    []uint64    `protobuf:"fixed64,14,rep,packed,name=expiring_at,json=expiringAt,proto3" json:"expiring_at,omitempty"` // the digests of some hosts at which URLs wait that expire
+	Granted       int64       `protobuf:"varint,11,opt,name=granted,proto3" json:"granted,omitempty"`                                 // the most that it has heard of, under state.limit_version
+	Wanted        int64       `protobuf:"varint,12,opt,name=wanted,proto3" json:"wanted,omitempty"`                                   // pages beyond that, which it could save in the next few seconds
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -300,6 +302,20 @@ func (x *PartStatus) GetEmbeds() int64 {
 	return 0
 }
 
+func (x *PartStatus) GetFiles() *FilePlaces {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *PartStatus) GetExpiringAt() []uint64 {
+	if x != nil {
+		return x.ExpiringAt
+	}
+	return nil
+}
+
 func (x *PartStatus) GetGranted() int64 {
 	if x != nil {
 		return x.Granted
@@ -310,6 +326,67 @@ func (x *PartStatus) GetGranted() int64 {
 func (x *PartStatus) GetWanted() int64 {
 	if x != nil {
 		return x.Wanted
+	}
+	return 0
+}
+
+// FilePlaces are places within max_linked_files.
+type FilePlaces struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Taken         int64                  `protobuf:"varint,1,opt,name=taken,proto3" json:"taken,omitempty"`   // by the part, uncommitted work included
+	Wanted        int64                  `protobuf:"varint,2,opt,name=wanted,proto3" json:"wanted,omitempty"` // in all. It takes no more than these, whatever it has been allowed before
+	Limit         int64                  `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`   // of the crawl
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FilePlaces) Reset() {
+	*x = FilePlaces{}
+	mi := &file_root_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FilePlaces) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FilePlaces) ProtoMessage() {}
+
+func (x *FilePlaces) ProtoReflect() protoreflect.Message {
+	mi := &file_root_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FilePlaces.ProtoReflect.Descriptor instead.
+func (*FilePlaces) Descriptor() ([]byte, []int) {
+	return file_root_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FilePlaces) GetTaken() int64 {
+	if x != nil {
+		return x.Taken
+	}
+	return 0
+}
+
+func (x *FilePlaces) GetWanted() int64 {
+	if x != nil {
+		return x.Wanted
+	}
+	return 0
+}
+
+func (x *FilePlaces) GetLimit() int64 {
+	if x != nil {
+		return x.Limit
 	}
 	return 0
 }
@@ -331,15 +408,16 @@ type PartAnswer struct {
 	MailHeld        int64   `protobuf:"varint,11,opt,name=mail_held,json=mailHeld,proto3" json:"mail_held,omitempty"` // the next report need not repeat the batches up to this one. A new root lowers it
 	Mail            []*Mail `protobuf:"bytes,12,rep,name=mail,proto3" json:"mail,omitempty"`
 	Others          *Totals `protobuf:"bytes,13,opt,name=others,proto3" json:"others,omitempty"`
-	Short           bool    `protobuf:"varint,14,opt,name=short,proto3" json:"short,omitempty"`     // some part wants pages and none are free, so this one should return those that it cannot use at once
-	Settled         int64   `protobuf:"varint,15,opt,name=settled,proto3" json:"settled,omitempty"` // the URLs that the crawl has saved or given up, as the root has committed them
+	FilesAllowed    int64   `protobuf:"varint,16,opt,name=files_allowed,json=filesAllowed,proto3" json:"files_allowed,omitempty"` // the FilePlaces that the part may have taken. Only the root's memory has this
+	Short           bool    `protobuf:"varint,14,opt,name=short,proto3" json:"short,omitempty"`                                   // some part wants pages and none are free, so this one should return those that it cannot use at once
+	Settled         int64   `protobuf:"varint,15,opt,name=settled,proto3" json:"settled,omitempty"`                               // the URLs that the crawl has saved or given up, as the root has committed them
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PartAnswer) Reset() {
 	*x = PartAnswer{}
-	mi := &file_root_proto_msgTypes[2]
+	mi := &file_root_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -351,7 +429,7 @@ func (x *PartAnswer) String() string {
 func (*PartAnswer) ProtoMessage() {}
 
 func (x *PartAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_root_proto_msgTypes[2]
+	mi := &file_root_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -364,7 +442,7 @@ func (x *PartAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartAnswer.ProtoReflect.Descriptor instead.
 func (*PartAnswer) Descriptor() ([]byte, []int) {
-	return file_root_proto_rawDescGZIP(), []int{2}
+	return file_root_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PartAnswer) GetEpoch() int64 {
@@ -458,6 +536,13 @@ func (x *PartAnswer) GetOthers() *Totals {
 	return nil
 }
 
+func (x *PartAnswer) GetFilesAllowed() int64 {
+	if x != nil {
+		return x.FilesAllowed
+	}
+	return 0
+}
+
 func (x *PartAnswer) GetShort() bool {
 	if x != nil {
 		return x.Short
@@ -483,7 +568,7 @@ type Mail struct {
 
 func (x *Mail) Reset() {
 	*x = Mail{}
-	mi := &file_root_proto_msgTypes[3]
+	mi := &file_root_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +580,7 @@ func (x *Mail) String() string {
 func (*Mail) ProtoMessage() {}
 
 func (x *Mail) ProtoReflect() protoreflect.Message {
-	mi := &file_root_proto_msgTypes[3]
+	mi := &file_root_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +593,7 @@ func (x *Mail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mail.ProtoReflect.Descriptor instead.
 func (*Mail) Descriptor() ([]byte, []int) {
-	return file_root_proto_rawDescGZIP(), []int{3}
+	return file_root_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Mail) GetFrom() int32 {
@@ -537,17 +622,18 @@ type Totals struct {
 	Pending      int64                  `protobuf:"varint,7,opt,name=pending,proto3" json:"pending,omitempty"`
 	Embeds       int64                  `protobuf:"varint,8,opt,name=embeds,proto3" json:"embeds,omitempty"` // those in anybody's mail too
 	// As in PartStatus. All are true while the root has not heard of some part, or any mail is on its way.
-	Fetching      bool `protobuf:"varint,9,opt,name=fetching,proto3" json:"fetching,omitempty"`
-	Working       bool `protobuf:"varint,10,opt,name=working,proto3" json:"working,omitempty"`
-	Own           bool `protobuf:"varint,11,opt,name=own,proto3" json:"own,omitempty"`
-	Sending       bool `protobuf:"varint,260,opt,name=sending,proto3" json:"sending,omitempty"` // some other part has not stopped
+	Fetching      bool     `protobuf:"varint,9,opt,name=fetching,proto3" json:"fetching,omitempty"`
+	Working       bool     `protobuf:"varint,10,opt,name=working,proto3" json:"working,omitempty"`
+	Own           bool     `protobuf:"varint,11,opt,name=own,proto3" json:"own,omitempty"`
+	ExpiringAt    []uint64 `protobuf:"fixed64,12,rep,packed,name=expiring_at,json=expiringAt,proto3" json:"expiring_at,omitempty"` // of some parts, if they have many
+	Sending       bool     `protobuf:"varint,260,opt,name=sending,proto3" json:"sending,omitempty"`                                // some other part has not stopped
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_root_proto_msgTypes[4]
+	mi := &file_root_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +645,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_root_proto_msgTypes[4]
+	mi := &file_root_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +658,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_root_proto_rawDescGZIP(), []int{4}
+	return file_root_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Totals) GetParts() int32 {
@@ -652,6 +738,13 @@ func (x *Totals) GetOwn() bool {
 	return false
 }
 
+func (x *Totals) GetExpiringAt() []uint64 {
+	if x != nil {
+		return x.ExpiringAt
+	}
+	return nil
+}
+
 func (x *Totals) GetSending() bool {
 	if x != nil {
 		return x.Sending
@@ -688,7 +781,7 @@ const file_root_proto_rawDesc = "" +
 	"\n" +
 	"TakenEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xec\x02\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xba\x03\n" +
 	"\n" +
 	"PartStatus\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x12\n" +
@@ -704,9 +797,17 @@ const file_root_proto_rawDesc = "" +
 	"\x03own\x18\b \x01(\bR\x03own\x12\x18\n" +
 	"\apending\x18\t \x01(\x03R\apending\x12\x16\n" +
 	"\x06embeds\x18\n" +
-	" \x01(\x03R\x06embeds\x12\x18\n" +
+	" \x01(\x03R\x06embeds\x12+\n" +
+	"\x05files\x18\r \x01(\v2\x15.fairshare.FilePlacesR\x05files\x12\x1f\n" +
+	"\vexpiring_at\x18\x0e \x03(\x06R\n" +
+	"expiringAt\x12\x18\n" +
 	"\agranted\x18\v \x01(\x03R\agranted\x12\x16\n" +
-	"\x06wanted\x18\f \x01(\x03R\x06wanted\"\xf2\x03\n" +
+	"\x06wanted\x18\f \x01(\x03R\x06wanted\"P\n" +
+	"\n" +
+	"FilePlaces\x12\x14\n" +
+	"\x05taken\x18\x01 \x01(\x03R\x05taken\x12\x16\n" +
+	"\x06wanted\x18\x02 \x01(\x03R\x06wanted\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\x03R\x05limit\"\x97\x04\n" +
 	"\n" +
 	"PartAnswer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12)\n" +
@@ -722,12 +823,13 @@ const file_root_proto_rawDesc = "" +
 	" \x01(\x03R\flimitVersion\x12\x1b\n" +
 	"\tmail_held\x18\v \x01(\x03R\bmailHeld\x12#\n" +
 	"\x04mail\x18\f \x03(\v2\x0f.fairshare.MailR\x04mail\x12)\n" +
-	"\x06others\x18\r \x01(\v2\x11.fairshare.TotalsR\x06others\x12\x14\n" +
+	"\x06others\x18\r \x01(\v2\x11.fairshare.TotalsR\x06others\x12#\n" +
+	"\rfiles_allowed\x18\x10 \x01(\x03R\ffilesAllowed\x12\x14\n" +
 	"\x05short\x18\x0e \x01(\bR\x05short\x12\x18\n" +
 	"\asettled\x18\x0f \x01(\x03R\asettled\"F\n" +
 	"\x04Mail\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x05R\x04from\x12*\n" +
-	"\abatches\x18\x02 \x03(\v2\x10.fairshare.BatchR\abatches\"\xbf\x02\n" +
+	"\abatches\x18\x02 \x03(\v2\x10.fairshare.BatchR\abatches\"\xe0\x02\n" +
 	"\x06Totals\x12\x14\n" +
 	"\x05parts\x18\x01 \x01(\x05R\x05parts\x12\x14\n" +
 	"\x05saved\x18\x02 \x01(\x03R\x05saved\x12\x16\n" +
@@ -740,7 +842,9 @@ const file_root_proto_rawDesc = "" +
 	"\bfetching\x18\t \x01(\bR\bfetching\x12\x18\n" +
 	"\aworking\x18\n" +
 	" \x01(\bR\aworking\x12\x10\n" +
-	"\x03own\x18\v \x01(\bR\x03own\x12\x19\n" +
+	"\x03own\x18\v \x01(\bR\x03own\x12\x1f\n" +
+	"\vexpiring_at\x18\f \x03(\x06R\n" +
+	"expiringAt\x12\x19\n" +
 	"\asending\x18\x84\x02 \x01(\bR\asendingB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
 
 var (
@@ -755,36 +859,38 @@ func file_root_proto_rawDescGZIP() []byte {
 	return file_root_proto_rawDescData
 }
 
-var file_root_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_root_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_root_proto_goTypes = []any{
 	(*PartReport)(nil), // 0: fairshare.PartReport
 	(*PartStatus)(nil), // 1: fairshare.PartStatus
-	(*PartAnswer)(nil), // 2: fairshare.PartAnswer
-	(*Mail)(nil),       // 3: fairshare.Mail
-	(*Totals)(nil),     // 4: fairshare.Totals
-	nil,                // 5: fairshare.PartReport.TakenEntry
-	(*Position)(nil),   // 6: fairshare.Position
-	(*PartState)(nil),  // 7: fairshare.PartState
-	(*Span)(nil),       // 8: fairshare.Span
-	(*Batch)(nil),      // 9: fairshare.Batch
-	(*Conclusion)(nil), // 10: fairshare.Conclusion
+	(*FilePlaces)(nil), // 2: fairshare.FilePlaces
+	(*PartAnswer)(nil), // 3: fairshare.PartAnswer
+	(*Mail)(nil),       // 4: fairshare.Mail
+	(*Totals)(nil),     // 5: fairshare.Totals
+	nil,                // 6: fairshare.PartReport.TakenEntry
+	(*Position)(nil),   // 7: fairshare.Position
+	(*PartState)(nil),  // 8: fairshare.PartState
+	(*Span)(nil),       // 9: fairshare.Span
+	(*Batch)(nil),      // 10: fairshare.Batch
+	(*Conclusion)(nil), // 11: fairshare.Conclusion
 }
 var file_root_proto_depIdxs = []int32{
-	6,  // 0: fairshare.PartReport.position:type_name -> fairshare.Position
-	7,  // 1: fairshare.PartReport.state:type_name -> fairshare.PartState
-	8,  // 2: fairshare.PartReport.spans:type_name -> fairshare.Span
-	9,  // 3: fairshare.PartReport.outbox:type_name -> fairshare.Batch
-	5,  // 4: fairshare.PartReport.taken:type_name -> fairshare.PartReport.TakenEntry
+	7,  // 0: fairshare.PartReport.position:type_name -> fairshare.Position
+	8,  // 1: fairshare.PartReport.state:type_name -> fairshare.PartState
+	9,  // 2: fairshare.PartReport.spans:type_name -> fairshare.Span
+	10, // 3: fairshare.PartReport.outbox:type_name -> fairshare.Batch
+	6,  // 4: fairshare.PartReport.taken:type_name -> fairshare.PartReport.TakenEntry
 	1,  // 5: fairshare.PartReport.status:type_name -> fairshare.PartStatus
-	10, // 6: fairshare.PartStatus.conclusion:type_name -> fairshare.Conclusion
-	3,  // 7: fairshare.PartAnswer.mail:type_name -> fairshare.Mail
-	4,  // 8: fairshare.PartAnswer.others:type_name -> fairshare.Totals
-	9,  // 9: fairshare.Mail.batches:type_name -> fairshare.Batch
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	11, // 6: fairshare.PartStatus.conclusion:type_name -> fairshare.Conclusion
+	2,  // 7: fairshare.PartStatus.files:type_name -> fairshare.FilePlaces
+	4,  // 8: fairshare.PartAnswer.mail:type_name -> fairshare.Mail
+	5,  // 9: fairshare.PartAnswer.others:type_name -> fairshare.Totals
+	10, // 10: fairshare.Mail.batches:type_name -> fairshare.Batch
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_root_proto_init() }
@@ -800,7 +906,7 @@ func file_root_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_root_proto_rawDesc), len(file_root_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

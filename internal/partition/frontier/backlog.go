@@ -82,8 +82,8 @@ func (f *Frontier) sieveIsBehind() bool {
 func (f *Frontier) addToBacklog(kind linkKind, from *crawl.Entry, links crawl.Links) {
 	b := &f.backlog
 	part := f.cfg.Part
-	if part != nil && from.IsSeed() {
-		links = f.hasher.keepingWaysOut(part, links)
+	if part != nil && from.IsSeed() { // So is the page of the links that are too deep.
+		links = inAnyOrder(links)
 	}
 	if f.lists.scoped() && len(links) <= blockBytes {
 		links = f.checkByHost(links)
@@ -292,6 +292,7 @@ const (
 	dropped  linkKind = 128 // see Dropped
 	stopped  linkKind = 129 // see Stop
 	toRecall linkKind = 130 // see outside.go
+	refusal  linkKind = 131 // only in parcels: see waysout.go
 )
 
 func (k linkKind) isMark() bool     { return k == dropped || k == stopped }

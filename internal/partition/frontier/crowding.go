@@ -21,7 +21,7 @@ func crowdQuota(f *Frontier) int {
 	for _, r := range f.trees[hostsTree] {
 		hosts = max(hosts, r.records())
 	}
-	return max(f.budget.windowHosts()/8, int(4*hosts/buckets), LinePlaces)
+	return max(f.budget.windowHosts(f.cfg.Part)/8, int(4*hosts/buckets), LinePlaces)
 }
 
 // skipsTo takes the next host that the sweep has found. It returns the id to go on from if the sweep is to pass over that host, and otherwise zero.

@@ -141,18 +141,19 @@ type committing struct {
 
 // spill is the part of a Frontier that a small one leaves empty.
 type spill struct {
-	spilled bool
-	trees   *trees
-	objects objectList // all that the last commit named, and those made since
-	queued  int64      // URLs that the hosts tree holds as pending; negative until a flush has counted them
-	backlog backlog
-	sweep   sweep
-	rescue  rescue
-	front   front
-	filed   filed
-	outside outside
-	outbox  outbox
-	targets []Target
+	spilled  bool
+	trees    *trees
+	objects  objectList // all that the last commit named, and those made since
+	queued   int64      // URLs that the hosts tree holds as pending; negative until a flush has counted them
+	backlog  backlog
+	sweep    sweep
+	rescue   rescue
+	front    front
+	filed    filed
+	outside  outside
+	outbox   outbox
+	refusals refusals
+	targets  []Target
 
 	background
 }
@@ -399,7 +400,7 @@ func (f *Frontier) Stats() Stats {
 		Throttled:  f.throttled(),
 		Spilled:    f.spilled,
 		WindowFull: f.isWindowFull(),
-		Places:     f.budget.windowHosts(),
+		Places:     f.budget.windowHosts(f.cfg.Part),
 		Postponed:  f.window.postponed.hosts,
 		HandFull:   f.spilled && f.takenBytes > f.budget.windowBytes(),
 		Err:        f.err,

@@ -15,6 +15,8 @@ import (
 
 var listSeeds = flag.Int64("list.seeds", 1_000_000, "for BenchmarkReadList")
 
+var listParts = flag.Int("list.parts", 0, "for BenchmarkReadList: read it as one of so many parts")
+
 // BenchmarkReadList admits a list with one host for each seed, in a worker's usual memory.
 func BenchmarkReadList(b *testing.B) {
 	objects, pool := storetest.New(), newPool(b, b.TempDir(), 128<<20)
@@ -33,6 +35,9 @@ func BenchmarkReadList(b *testing.B) {
 		h := newHolder(b, pool, objects)
 		h.cfg.Scope, _ = crawl.NewScope(crawl.DefaultSpec().Scope, nil)
 		h.cfg.Lists = []*wire.SeedListRef{{Id: "list", Seeds: *listSeeds}}
+		if *listParts > 0 {
+			h.cfg.Part = &Part{End: wire.AllBuckets / *listParts}
+		}
 		h.reopen()
 		for h.Seed(nil); h.Stats().Unread; h.commit() {
 			time.Sleep(time.Second)

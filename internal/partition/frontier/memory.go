@@ -27,8 +27,8 @@ type budget int64
 func (b budget) youngBytes() int64  { return min(int64(b)/4, maxYoungBytes) }
 func (b budget) burstBytes() int64  { return min(int64(b)/16, 3*maxYoungBytes) }
 func (b budget) windowBytes() int64 { return int64(b) * 3 / 8 }
-func (b budget) windowHosts() int {
-	return int(min(max(b.windowBytes()/windowHostBytes, 2), maxWindowHosts))
+func (b budget) windowHosts(part *Part) int {
+	return int(min(max(b.windowBytes()/windowHostBytes, 2), part.mostHosts()))
 }
 func (b budget) batchLinks() int     { return int(min(b/4/probeBytes, 1<<20)) }
 func (b budget) backlogLinks() int   { return 8 * b.batchLinks() }
@@ -71,7 +71,7 @@ func (f *Frontier) charge() (full bool) {
 func (f *Frontier) usedBytes() int64 {
 	used := f.young.bytes() + int64(len(f.hosts))*hostBytes + int64(f.window.hosts+f.window.inHand)*callerHostBytes
 	if f.spilled {
-		used += f.takenBytes + f.noteBytes + f.outbox.bytes
+		used += f.takenBytes + f.noteBytes + f.outbox.bytes + f.refusals.bytes()
 		used += f.backlog.memoryBytes + int64(len(f.backlog.recent))*keyBytes + f.scratchBytes
 		used += f.filed.scratchBytes + f.filed.candidateBytes
 	}
@@ -86,7 +86,7 @@ func (f *Frontier) request(usedBytes int64) memory.Request {
 	least := min(leastBudgetBytes, f.cfg.Pool.mostBytes)
 	// A polite crawl is as fast as it has hosts in its window.
 	hosts := int64(max(f.window.hosts, f.window.inHand)) + f.waitingHosts()
-	need := max(least, min(hosts+1, maxWindowHosts)*windowHostBytes*8/3)
+	need := max(least, min(hosts+1, f.cfg.Part.mostHosts())*windowHostBytes*8/3)
 	if !f.spilled {
 		return memory.Request{Least: min(least, usedBytes), Need: min(need, usedBytes), Want: usedBytes}
 	}

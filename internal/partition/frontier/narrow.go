@@ -238,7 +238,7 @@ func (h *hasher) isForeign(part *Part, l link) bool {
 	return part != nil && l.kind != scopeKey && l.kind != toRecall && !part.has(h.bucketOf(l.URL))
 }
 
-// Divisible reports whether both halves of the frontier's buckets seem to have work, and the frontier can be narrowed to either.
+// Divisible reports whether each half of the frontier's buckets seems to have an eighth of its URLs, and the frontier can be narrowed to either.
 func (p Post) Divisible() bool {
 	f := p.f
 	f.mu.Lock()
@@ -253,18 +253,19 @@ func (p Post) Divisible() bool {
 	if f.window.waiting > 0 && f.trees[hostsTree] != nil && f.isWindowFull() {
 		return true // The window has neighbours, and the other hosts lie all round the ring.
 	}
-	var below, above bool
+	var halves [2]int64
 	looked := 0
 	for id, h := range f.hosts {
-		if h.count > 0 && h.isReal() {
-			isBelow := key{hi: id}.bucket() < (first+end)/2
-			below, above = below || isBelow, above || !isBelow
+		if h.isReal() && (key{hi: id}).bucket() < (first+end)/2 {
+			halves[0] += h.count
+		} else if h.isReal() {
+			halves[1] += h.count
 		}
-		if looked++; below && above || looked == sweepHosts {
+		if looked++; looked == sweepHosts {
 			break
 		}
 	}
-	return below && above
+	return 8*min(halves[0], halves[1]) > halves[0]+halves[1]
 }
 
 // Seen returns about how many keys the seen-set has. Unlike Discovered, that is halved by a split.

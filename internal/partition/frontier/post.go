@@ -33,6 +33,15 @@ func (p *Part) has(bucket int) bool {
 	return p == nil || bucket == EveryBucket || p.First <= bucket && bucket < p.End
 }
 
+// mostHosts bounds the window. The leader's gate keeps every host of every window, so all parts together get only as much
+// as four crawls. That is enough for 40,000 pages a second. A narrow part has a floor, since it may be the only busy one.
+func (p *Part) mostHosts() int64 {
+	if p == nil {
+		return maxWindowHosts
+	}
+	return min(max(4*maxWindowHosts*int64(p.End-p.First)>>bucketBits, maxWindowHosts/8), maxWindowHosts)
+}
+
 func (h *hasher) bucketOf(url []byte) int {
 	h.locate(url)
 	return int(h.originBits >> (64 - bucketBits))
@@ -117,30 +126,6 @@ func (o *outbox) take() (parcels []*wire.Parcel) {
 	return parcels
 }
 
-// keepingWaysOut returns a page's links. They lose the marks of crawl.AsOnlyWaysOut unless one sieve will see all of those, in their order.
-func (h *hasher) keepingWaysOut(part *Part, links crawl.Links) crawl.Links {
-	first, allOwn, inOneBucket := EveryBucket, true, true
-	for l := range links.Each() {
-		if l.Details.Get(crawl.WayOut) == "" {
-			continue
-		}
-		bucket := h.bucketOf(l.URL)
-		if first == EveryBucket {
-			first = bucket
-		}
-		allOwn, inOneBucket = allOwn && part.has(bucket), inOneBucket && bucket == first
-	}
-	if allOwn || inOneBucket {
-		return links
-	}
-	var plain crawl.LinksBuilder
-	for l := range links.Each() {
-		l.Details = l.Details.With(crawl.WayOut, "")
-		plain.AddLink(l)
-	}
-	return plain.Links()
-}
-
 // A Post is how a part's frontier deals with those of the other parts. The goroutine that calls the frontier's methods calls these.
 type Post struct{ f *Frontier }
 
@@ -182,7 +167,7 @@ func (p Post) Receive(parcels []*wire.Parcel) error {
 		for d := (decoder{rest: parcel.Data}); len(d.rest) > 0; {
 			from, tag := d.entry(&previous)
 			l := letter{linkKind(tag), from, d.bytes()}
-			if d.bad || l.kind > foundAgain || (l.kind == scopeKey) != (len(l.links) == 0) {
+			if d.bad || l.kind > foundAgain && l.kind != refusal || (l.kind == scopeKey || l.kind == refusal) != (len(l.links) == 0) {
 				return fmt.Errorf("a parcel of bucket %d is malformed", parcel.Bucket)
 			}
 			letters, previous = append(letters, l), from
@@ -190,9 +175,12 @@ func (p Post) Receive(parcels []*wire.Parcel) error {
 	}
 	f.locked(func() {
 		for i := range letters {
-			if l := &letters[i]; l.kind == scopeKey {
+			switch l := &letters[i]; l.kind {
+			case scopeKey:
 				f.tellSieve(scopeKey, l.from)
-			} else {
+			case refusal:
+				noteRefusal(f, l.from)
+			default:
 				f.addToBacklog(l.kind, &l.from, l.links)
 			}
 		}

@@ -92,7 +92,7 @@ func (f *Frontier) rescueAt(h *host, last *Item) {
 	if h.name == "" {
 		h.name = strings.Clone(weburl.Host(last.URL))
 	}
-	hasPlace := f.window.hosts < f.budget.windowHosts()*17/16+1
+	hasPlace := f.window.hosts < f.budget.windowHosts(f.cfg.Part)*17/16+1
 	if h.postponed != nil {
 		if hasPlace {
 			f.bringIn(hostRecord{id: h.id})

@@ -301,6 +301,7 @@ func (s *sieve) admitBatch(j *job, batch []*block, found *findings, fromBacklog 
 		var leftOutside bool
 		var targets []Target
 		var deadEnds []string
+		var refusals []crawl.Entry
 		err := s.visit(j, b, func(l link) {
 			if s.hasher.isForeign(s.cfg.Part, l) {
 				position++
@@ -322,8 +323,12 @@ func (s *sieve) admitBatch(j *job, batch []*block, found *findings, fromBacklog 
 				if l.kind != foundAgain && l.kind != tooDeep { // Those have been counted.
 					refused.note(s.cfg.Scope, l)
 				}
-				if seed := s.deadEnds.Refused(l.Link); seed != "" {
-					deadEnds = append(deadEnds, seed)
+				if s.cfg.Part == nil {
+					if seed := s.deadEnds.Refused(l.Link); seed != "" {
+						deadEnds = append(deadEnds, seed)
+					}
+				} else if note, isWayOut := refusalOf(l.Link); isWayOut {
+					refusals = append(refusals, note)
 				}
 			default:
 				if a, adds := s.hasher.decide(l, v); adds {
@@ -352,6 +357,9 @@ func (s *sieve) admitBatch(j *job, batch []*block, found *findings, fromBacklog 
 			}
 			s.delta.refused.add(refused)
 			s.delta.deadEnds = append(s.delta.deadEnds, deadEnds...)
+			for _, note := range refusals {
+				noteRefusal(s.Frontier, note)
+			}
 			s.delta.leftOutside = s.delta.leftOutside || leftOutside
 			if fromBacklog {
 				s.dropBlock()

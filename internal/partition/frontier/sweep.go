@@ -83,7 +83,7 @@ func (f *Frontier) sweepDue(now time.Time) time.Duration {
 		return idle
 	case f.window.waiting == 0:
 		return max(f.sweep.searchAt.Sub(now), 0)
-	case f.window.hosts < f.budget.windowHosts()/2:
+	case f.window.hosts < f.budget.windowHosts(f.cfg.Part)/2:
 		return 0
 	}
 	return max(sweepInterval-now.Sub(f.sweep.ended), 0)
@@ -91,7 +91,7 @@ func (f *Frontier) sweepDue(now time.Time) time.Duration {
 
 // rebalance fits the window to the budget, and makes room for hosts that wait.
 func (f *Frontier) rebalance(now time.Time) {
-	limit, depthBytes := f.budget.windowHosts(), f.depthBytes()
+	limit, depthBytes := f.budget.windowHosts(f.cfg.Part), f.depthBytes()
 	var yield int64
 	if f.window.hosts >= limit && len(f.window.changed) < maxUnseenHosts {
 		yield = min(f.waitingHosts(), int64(limit/8+1))

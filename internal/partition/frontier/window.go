@@ -71,7 +71,7 @@ type window struct {
 const minHostsInHand = 128
 
 // hasRoom reports whether a spilled frontier may bring another host into its window.
-func (f *Frontier) hasRoom() bool { return f.hasRoomBelow(f.budget.windowHosts()) }
+func (f *Frontier) hasRoom() bool { return f.hasRoomBelow(f.budget.windowHosts(f.cfg.Part)) }
 
 // A host leaves the window when its last URL is taken, but the caller keeps it for several turns more, so those count too.
 func (f *Frontier) hasRoomBelow(limit int) bool {
@@ -82,7 +82,7 @@ func (f *Frontier) hasRoomBelow(limit int) bool {
 
 // isWindowFull reports whether hosts wait for a place in the window, and it has few to give.
 func (f *Frontier) isWindowFull() bool {
-	return f.spilled && (f.window.waiting > 0 || f.postponedAreDue()) && !f.hasRoomBelow(f.budget.windowHosts()*7/8)
+	return f.spilled && (f.window.waiting > 0 || f.postponedAreDue()) && !f.hasRoomBelow(f.budget.windowHosts(f.cfg.Part)*7/8)
 }
 
 // Queued returns how many of a host's URLs are still to be taken, ready or not. It knows

@@ -54,3 +54,19 @@ func (r *Root) isShort() bool {
 	free, known := r.freePages()
 	return known && free <= 0 && slices.ContainsFunc(r.parts, wantsPages)
 }
+
+// allowFiles gives a part the places within max_linked_files that it wants, as far as no other part may have them. The root need not
+// store that, since each answer replaces the last. A new root only has to hear from every part first.
+func (r *Root) allowFiles(p *part) {
+	files := p.status.GetFiles()
+	free := files.GetLimit()
+	for _, other := range r.parts {
+		if other.status == nil || !r.covers(adopted) {
+			free = 0
+			break
+		} else if other != p {
+			free -= other.filesAllowed
+		}
+	}
+	p.filesAllowed = max(min(files.GetWanted(), free), files.GetTaken())
+}

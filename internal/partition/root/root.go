@@ -67,6 +67,7 @@ type part struct {
 	committed *wire.AdoptedPart
 
 	status        *wire.PartStatus // at the adopted commit, or nil
+	filesAllowed  int64            // see allowFiles
 	token, number int64            // of the report that had it
 	outbox
 }
@@ -146,6 +147,7 @@ func (r *Root) Adopt(now time.Time, report *wire.PartReport) error {
 	p.status, p.token, p.number = report.Status, report.Token, report.Number
 	r.holdMail(&p.outbox, report)
 	r.grant(p)
+	r.allowFiles(p)
 	return nil
 }
 
@@ -228,6 +230,7 @@ func (r *Root) Answer(report *wire.PartReport) *wire.PartAnswer {
 	at := p.committed.GetPosition()
 	answer.AdoptedSequence, answer.AdoptedBytes, answer.AdoptedSettled = at.GetSequence(), at.GetArchiveBytes(), at.GetSaved()+at.GetFailed()
 	answer.Granted, answer.LimitVersion, answer.Short = p.committed.GetGranted(), p.committed.GetState().GetLimitVersion(), r.isShort()
+	answer.FilesAllowed = p.filesAllowed
 	r.forgetTaken(p)
 	answer.ConfirmedBatch, answer.MailHeld, answer.Mail = p.outbox.confirmed(), p.outbox.held, r.mailFor(p, report.Taken)
 	return answer
@@ -241,6 +244,9 @@ func embedsLeft(at *wire.Position) int64 {
 	}
 	return 0
 }
+
+// maxExpiringAt bounds the hosts that an answer names.
+const maxExpiringAt = 1024
 
 func (r *Root) totalsBeside(asker *part) *wire.Totals {
 	embeds, underWay := r.mailUnderWay()
@@ -257,6 +263,9 @@ func (r *Root) totalsBeside(asker *part) *wire.Totals {
 			s = &wire.PartStatus{Fetching: true, Working: true, Own: true, Pending: max(pending(at), 0), Embeds: embedsLeft(at)}
 		}
 		t.Sending = t.Sending || !s.Stopped && !s.Released
+		if t.LinkedFiles += max(s.Files.GetTaken()-at.LinkedFiles, 0); len(t.ExpiringAt) < maxExpiringAt {
+			t.ExpiringAt = append(t.ExpiringAt, s.ExpiringAt...)
+		}
 		t.Pending, t.Embeds = t.Pending+s.Pending, t.Embeds+s.Embeds
 		t.Fetching, t.Working, t.Own = t.Fetching || s.Fetching, t.Working || s.Working, t.Own || s.Own
 	}
