@@ -73,7 +73,7 @@ func TestAWorkerThatIsAnsweredSlowlyKeepsItsLeaseThroughALongerSilence(t *testin
 func TestNoRequestOutlastsALeaseThatLivesOnBeats(t *testing.T) {
 	t.Parallel()
 	long.AndWithRace(t)
-	forSeeds(t, seeds(t), oneBusyCrawl(150, 500*ms), func(r *run, d *dice) {
+	forWholeSeeds(t, seeds(t), oneBusyCrawl(150, 500*ms), func(r *run, d *dice) {
 		r.sleep(d.between(5*second, 6*second))
 		holder, ended := r.holderOf(r.users[0]), time.Duration(0)
 		lease := r.process(holder).lease.Load().(string)

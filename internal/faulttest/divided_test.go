@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/server"
@@ -35,6 +36,16 @@ func someParts() []division { return []division{{parts: 3}, {parts: 2}, {parts: 
 // someWays also has crawls that begin whole, and are split.
 func someWays() []division {
 	return []division{{splits: true}, {parts: 3}, {parts: 2, splits: true}, {parts: 5}, {splits: true}, {parts: 1}, {parts: 2}}
+}
+
+// hideAssignments keeps workers from hearing of a partition.
+func (c *cluster) hideAssignments(reply *wire.WatchReply) {
+	for _, cond := range c.weather.current() {
+		n := len(reply.Changed)
+		if reply.Changed = slices.DeleteFunc(reply.Changed, func(a *wire.Assignment) bool { return a.Crawl == string(cond.hides) }); len(reply.Changed) < n {
+			c.sleep(200 * ms) // or the worker would ask again at once
+		}
+	}
 }
 
 // orderSplits adds to the leader's answer, since no holder is ever hot on a simulated clock.
@@ -222,6 +233,25 @@ func TestALostRootStopsTheCountsBrieflyAndTheCrawlEndsSoonAfterItsLastPage(t *te
 		if t.Logf("it ended %v after its last page", late); late > within {
 			r.breach("it ended %v after its last page", late)
 		}
+		r.awaitCrawls()
+	})
+}
+
+// No worker hears that it should hold one of the parts, and the others soon have nothing to do. The judge wants a crawl without a limit's reason.
+func TestAnOutageOfOnePartUsesUpNoneOfMaxSeconds(t *testing.T) {
+	t.Parallel()
+	limitTime := func(r *run) {
+		oneSlowGiant(r)
+		r.users[0].site.pages, r.users[0].spec.Limits.MaxSeconds = 300, new(int64(200))
+		r.users[0].spec.Limits.HostPatienceS = 60
+	}
+	forDividedSeeds(t, 1, []division{{parts: 3}}, limitTime, func(r *run, _ *dice) {
+		r.sleep(7 * second)
+		r.during("a part has no holder", func() {
+			defer r.impose(condition{hides: wire.PartID(r.users[0].crawlID(), 2)})()
+			r.crash(r.dice, r.workers...)
+			r.sleep(4 * time.Minute)
+		})
 		r.awaitCrawls()
 	})
 }

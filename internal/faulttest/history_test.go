@@ -145,6 +145,7 @@ func (w observedConn) Invoke(ctx context.Context, method string, request, reply 
 			h.observe(request.Lease, call, departure{})
 		}
 	case *wire.WatchRequest:
+		w.c.hideAssignments(reply.(*wire.WatchReply))
 		for _, a := range reply.(*wire.WatchReply).Changed {
 			w.c.log.Info("assigned", "lease", request.Lease, "crawl", a.Crawl, "token", a.Head.Token, "run", a.Run)
 			h.observe(a.Crawl, call, assignment{request.Lease, a.Head.Token, positionOf(a.Head.Position)})

@@ -43,7 +43,7 @@ func (r *run) longestPause(from, to time.Duration) (longest time.Duration) {
 
 func TestCrawlsGoOnWhileTheCoordinatorsRestart(t *testing.T) {
 	t.Parallel()
-	forSeeds(t, seeds(t)/4, oneRoomyCrawl(1200, 300*ms), func(r *run, d *dice) {
+	forWholeSeeds(t, seeds(t)/4, oneRoomyCrawl(1200, 300*ms), func(r *run, d *dice) {
 		r.sleep(5 * second)
 		old := r.kv.Disk()
 		for _, disk := range []func() ledgertest.Disk{r.kv.Disk, emptyDisk, func() ledgertest.Disk { return old }} {
@@ -76,7 +76,7 @@ func TestARideEndsIfTheCoordinatorsStayAway(t *testing.T) {
 // Some jurors vouch while the ledger works, and the ledger can ask only some.
 func TestNoRequestOutlastsALeaseThatLivesOnAJury(t *testing.T) {
 	t.Parallel()
-	forSeeds(t, seeds(t)/2, oneRoomyCrawl(500, 500*ms), func(r *run, d *dice) {
+	forWholeSeeds(t, seeds(t)/2, oneRoomyCrawl(500, 500*ms), func(r *run, d *dice) {
 		r.sleep(d.between(5*second, 6*second))
 		holder, ended, began := r.holderOf(r.users[0]), time.Duration(0), r.now()
 		lease := r.process(holder).lease.Load().(string)
@@ -122,7 +122,7 @@ func (r *run) suspendOrCancel(u *user, suspend bool) {
 
 func TestNoStopIsConfirmedWhileItsHolderRides(t *testing.T) {
 	t.Parallel()
-	forSeeds(t, seeds(t)/2, oneRoomyCrawl(900, 300*ms), func(r *run, d *dice) {
+	forWholeSeeds(t, seeds(t)/2, oneRoomyCrawl(900, 300*ms), func(r *run, d *dice) {
 		u := r.users[0]
 		r.sleep(d.between(5*second, 6*second))
 		r.during("the workers are turned away", func() {

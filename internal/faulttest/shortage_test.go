@@ -38,7 +38,7 @@ func TestTheCrawlsOfAStarvedWorkerThatIsLostMoveWithinTheStatedLease(t *testing.
 		u.site.pages, u.site.hosts, u.site.latency, u.site.crawlDelay, u.site.retryAfter = 400, 1, 200*ms, 0, 0
 		u.arrival, u.spec.Limits.MaxPages, u.spec.Politeness.Connections, u.spec.Politeness.DelayMS = 5*second, nil, 1, 0
 	}
-	forSeeds(t, 1, oneLongCrawl, func(r *run, _ *dice) {
+	forWholeSeeds(t, 1, oneLongCrawl, func(r *run, _ *dice) {
 		r.during("the workers are starved, and the holder is lost", func() {
 			r.starveWorkers(100*ms, until)
 			r.sleep(lost - r.now())

@@ -130,7 +130,7 @@ func TestACrawlFetchesOnThoughItsHolderAndStandbyLoseTheirLeasesWhileTheStoreIsA
 func TestACrawlFetchesOnThoughItsHolderAndStandbyDieWhileTheStoreIsAway(t *testing.T) {
 	t.Parallel()
 	long.Only(t)
-	forSeeds(t, 1, oneLargeCrawl, func(r *run, _ *dice) {
+	forWholeSeeds(t, 1, oneLargeCrawl, func(r *run, _ *dice) {
 		r.awaitSpill(r.users[0])
 		r.during("the store is away, and both die", func() {
 			defer r.impose(failStore(everyone))()
@@ -193,7 +193,7 @@ func TestACrawlLeavesAHolderThatReachesNoSiteWhileTheStoreIsAway(t *testing.T) {
 		other.spec.Seeds = []string{other.site.url(0)}
 		r.users = append(r.users, other)
 	}
-	forSeeds(t, seeds(t)/4, twoCrawls, func(r *run, d *dice) {
+	forWholeSeeds(t, seeds(t)/4, twoCrawls, func(r *run, d *dice) {
 		r.awaitSpill(r.users[0])
 		// Only an answer to another worker shows that the fault is the holder's.
 		for r.holderOf(r.users[0]) == r.holderOf(r.users[1]) {
@@ -216,7 +216,7 @@ func TestAHandOverWaitsOnlyForItsOwnUploadsToASlowStore(t *testing.T) {
 	t.Parallel()
 	long.AndWithRace(t)
 	const upload = second
-	forSeeds(t, 1, oneLargeCrawl, func(r *run, d *dice) {
+	forWholeSeeds(t, 1, oneLargeCrawl, func(r *run, d *dice) {
 		r.upkeep.Grace = time.Minute // Otherwise the collector overtakes a pack that is held back.
 		r.during("the coordinators restart with that policy", func() { r.crash(d, r.coordinators...) })
 		r.awaitSpill(r.users[0])
@@ -244,7 +244,7 @@ func TestAHandOverWaitsOnlyForItsOwnUploadsToASlowStore(t *testing.T) {
 func TestACrawlFetchesOnWhileItsHolderDrainsAndUploadsHang(t *testing.T) {
 	t.Parallel()
 	long.AndWithRace(t)
-	forSeeds(t, max(2, seeds(t)/4), oneLargeCrawl, func(r *run, d *dice) {
+	forWholeSeeds(t, max(2, seeds(t)/4), oneLargeCrawl, func(r *run, d *dice) {
 		r.upkeep.Grace = time.Minute // Otherwise the collector overtakes a commit that hangs.
 		r.during("the coordinators restart with that policy", func() { r.crash(d, r.coordinators...) })
 		r.awaitSpill(r.users[0])

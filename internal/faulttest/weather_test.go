@@ -15,12 +15,14 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc/rpctest"
 )
 
 // A condition is a fault while it lasts. Each of its functions may be nil, and
 // otherwise adds to what the other conditions have decided.
 type condition struct {
+	hides    wire.PartitionID // from the workers that should hold it
 	call     func(from, to, method string, f *rpctest.Fault)
 	store    func(node string, op storetest.Op, f *storetest.Fault)
 	starves  func(storetest.Call) bool // such a call waits for 20 s

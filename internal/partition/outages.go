@@ -27,8 +27,8 @@ func (p *budget) halted() bool { return p.cfg.Halted != nil && p.cfg.Halted() }
 
 func (p *budget) webDown() bool { return p.cfg.WebDown != nil && p.cfg.WebDown() }
 
-// inOutage reports whether the crawl's clocks stand still.
-func (p *budget) inOutage() bool { return p.halted() || p.webDown() }
+// inOutage reports whether the crawl's clocks stand still. In a divided crawl they do so in all partitions if one has an outage.
+func (p *budget) inOutage() bool { return p.halted() || p.webDown() || p.restIsHalted }
 
 // discountOutages must come before any look at the crawl's running time.
 func (p *budget) discountOutages(now time.Time) {

@@ -41,6 +41,10 @@ type divisionNeeds struct {
 	stopBy    *time.Time       // owned by departure
 	reserved  *int64           // owned by lender
 
+	budget interface {
+		halted() bool
+		webDown() bool
+	}
 	carryover interface {
 		conclude() *wire.Conclusion
 		unfinished() []*wire.Warning
@@ -69,6 +73,7 @@ type elsewhere struct {
 	adoptedBytes int64     // of its own records, that the crawl's archive has
 	adoptedURLs  int64     // likewise, saved or given up
 	oldestMail   int64     // the sequence of its first batch that is not confirmed, or zero
+	restIsHalted bool      // another partition has an outage, or the root does not answer
 	mailedEmbeds int64     // in that mail
 	isAhead      bool      // it has so much that is not confirmed that it must wait for the root
 	heard        time.Time // when the root last answered this holder

@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/partition/frontier"
 	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/timing"
 )
 
 // Report describes a divided crawl's partition to its root. The caller adds who is speaking, and must change nothing else.
@@ -34,6 +35,7 @@ func (p *Partition) Answered(now time.Time, answer *wire.PartAnswer) {
 }
 
 func (p *division) report(now time.Time) *wire.PartReport {
+	p.restIsHalted = p.restIsHalted || now.Sub(p.heard) > timing.SilentAfter
 	r := &wire.PartReport{FirstBucket: p.buckets.First, EndBucket: p.buckets.End, Taken: maps.Clone(p.state.Cursors), Status: p.status(now)}
 	if p.reported == nil {
 		return r
@@ -50,7 +52,7 @@ func (p *division) status(now time.Time) *wire.PartStatus {
 	// Others take it that the archive has all that a partition without work will bring.
 	mayGoOn := !p.isAdopted() || unsentBytes > 0 || !p.frontier.AllReported()
 	s := &wire.PartStatus{
-		Version: p.version, Conclusion: p.carryover.conclude(), Granted: p.grant.pages,
+		Version: p.version, Conclusion: p.carryover.conclude(), Granted: p.grant.pages, Halted: p.budget.halted() || p.budget.webDown(),
 		Fetching: mayGoOn || !stats.Exhausted,
 		Working:  mayGoOn || q.inPhase[working]+q.inPhase[resting] > 0 || q.window.unfinished() > 0,
 		Own:      stats.Unread || q.ownHosts > 0 || q.window.own() > 0,
@@ -139,7 +141,7 @@ func (p *division) follow(now time.Time, a *wire.PartAnswer) {
 	if !p.isKnown() {
 		return
 	}
-	p.others, p.heard = a.Others, now
+	p.others, p.heard, p.restIsHalted = a.Others, now, a.Others.GetHalted()
 	p.allowance.hear(a.Others, a.Saved)
 	p.files.allowed = min(a.FilesAllowed, p.files.wanted)
 	readable := &wire.Position{Sequence: p.answer.AdoptedSequence, ArchiveBytes: p.answer.ArchiveBytes, Saved: p.adoptedURLs}

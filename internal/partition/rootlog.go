@@ -77,7 +77,7 @@ func (r *Root) Adopt(now time.Time, report *wire.PartReport) (_ *wire.PartAnswer
 	if !r.awaitsSealing {
 		err = r.state.Adopt(now, report)
 	}
-	return r.state.Answer(report), r.state.IsDue(now), err
+	return r.state.Answer(now, report), r.state.IsDue(now), err
 }
 
 // HearsFewParts reports whether most parts have been silent since a time.

@@ -182,6 +182,7 @@ type PartStatus struct {
 	Conclusion    *Conclusion `protobuf:"bytes,4,opt,name=conclusion,proto3" json:"conclusion,omitempty"`
 	Released      bool        `protobuf:"varint,5,opt,name=released,proto3" json:"released,omitempty"` // this holder has made its last commit
 	Stopped       bool        `protobuf:"varint,260,opt,name=stopped,proto3" json:"stopped,omitempty"` // the crawl is not to run, and the part has committed its last pages
+	Halted        bool        `protobuf:"varint,261,opt,name=halted,proto3" json:"halted,omitempty"`   // its worker has an outage
 	Fetching      bool        `protobuf:"varint,6,opt,name=fetching,proto3" json:"fetching,omitempty"` // it has URLs left, or links to sieve
 	Working       bool        `protobuf:"varint,7,opt,name=working,proto3" json:"working,omitempty"`   // it has hosts that are not overdue
 	Own           bool        `protobuf:"varint,8,opt,name=own,proto3" json:"own,omitempty"`           // it has work at hosts that are no third parties
@@ -263,6 +264,13 @@ func (x *PartStatus) GetReleased() bool {
 func (x *PartStatus) GetStopped() bool {
 	if x != nil {
 		return x.Stopped
+	}
+	return false
+}
+
+func (x *PartStatus) GetHalted() bool {
+	if x != nil {
+		return x.Halted
 	}
 	return false
 }
@@ -627,6 +635,7 @@ type Totals struct {
 	Own           bool     `protobuf:"varint,11,opt,name=own,proto3" json:"own,omitempty"`
 	ExpiringAt    []uint64 `protobuf:"fixed64,12,rep,packed,name=expiring_at,json=expiringAt,proto3" json:"expiring_at,omitempty"` // of some parts, if they have many
 	Sending       bool     `protobuf:"varint,260,opt,name=sending,proto3" json:"sending,omitempty"`                                // some other part has not stopped
+	Halted        bool     `protobuf:"varint,261,opt,name=halted,proto3" json:"halted,omitempty"`                                  // some other part is halted, or silent
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -752,6 +761,13 @@ func (x *Totals) GetSending() bool {
 	return false
 }
 
+func (x *Totals) GetHalted() bool {
+	if x != nil {
+		return x.Halted
+	}
+	return false
+}
+
 var File_root_proto protoreflect.FileDescriptor
 
 const file_root_proto_rawDesc = "" +
@@ -781,7 +797,7 @@ const file_root_proto_rawDesc = "" +
 	"\n" +
 	"TakenEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xba\x03\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xd3\x03\n" +
 	"\n" +
 	"PartStatus\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x12\n" +
@@ -791,7 +807,8 @@ const file_root_proto_rawDesc = "" +
 	"conclusion\x18\x04 \x01(\v2\x15.fairshare.ConclusionR\n" +
 	"conclusion\x12\x1a\n" +
 	"\breleased\x18\x05 \x01(\bR\breleased\x12\x19\n" +
-	"\astopped\x18\x84\x02 \x01(\bR\astopped\x12\x1a\n" +
+	"\astopped\x18\x84\x02 \x01(\bR\astopped\x12\x17\n" +
+	"\x06halted\x18\x85\x02 \x01(\bR\x06halted\x12\x1a\n" +
 	"\bfetching\x18\x06 \x01(\bR\bfetching\x12\x18\n" +
 	"\aworking\x18\a \x01(\bR\aworking\x12\x10\n" +
 	"\x03own\x18\b \x01(\bR\x03own\x12\x18\n" +
@@ -829,7 +846,7 @@ const file_root_proto_rawDesc = "" +
 	"\asettled\x18\x0f \x01(\x03R\asettled\"F\n" +
 	"\x04Mail\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x05R\x04from\x12*\n" +
-	"\abatches\x18\x02 \x03(\v2\x10.fairshare.BatchR\abatches\"\xe0\x02\n" +
+	"\abatches\x18\x02 \x03(\v2\x10.fairshare.BatchR\abatches\"\xf9\x02\n" +
 	"\x06Totals\x12\x14\n" +
 	"\x05parts\x18\x01 \x01(\x05R\x05parts\x12\x14\n" +
 	"\x05saved\x18\x02 \x01(\x03R\x05saved\x12\x16\n" +
@@ -845,7 +862,8 @@ const file_root_proto_rawDesc = "" +
 	"\x03own\x18\v \x01(\bR\x03own\x12\x1f\n" +
 	"\vexpiring_at\x18\f \x03(\x06R\n" +
 	"expiringAt\x12\x19\n" +
-	"\asending\x18\x84\x02 \x01(\bR\asendingB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
+	"\asending\x18\x84\x02 \x01(\bR\asending\x12\x17\n" +
+	"\x06halted\x18\x85\x02 \x01(\bR\x06haltedB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
 
 var (
 	file_root_proto_rawDescOnce sync.Once

@@ -216,11 +216,11 @@ func (r *Root) covers(of view) bool {
 }
 
 // Answer returns the answer to a report, whether or not that was adopted.
-func (r *Root) Answer(report *wire.PartReport) *wire.PartAnswer {
+func (r *Root) Answer(now time.Time, report *wire.PartReport) *wire.PartAnswer {
 	answer := &wire.PartAnswer{Epoch: report.Epoch, ArchiveBytes: r.position.GetArchiveBytes(), Saved: r.position.GetSaved(), RanMs: r.position.GetRanMs()}
 	answer.Settled = r.position.GetSaved() + r.position.GetFailed()
 	p := r.find(numberOf(report))
-	if answer.Others = r.totalsBeside(p); p == nil {
+	if answer.Others = r.totalsBeside(now, p); p == nil {
 		return answer
 	}
 	answer.Others.ArchiveBytes -= p.adopted.Position.ArchiveBytes
@@ -248,10 +248,11 @@ func embedsLeft(at *wire.Position) int64 {
 // maxExpiringAt bounds the hosts that an answer names.
 const maxExpiringAt = 1024
 
-func (r *Root) totalsBeside(asker *part) *wire.Totals {
+func (r *Root) totalsBeside(now time.Time, asker *part) *wire.Totals {
 	embeds, underWay := r.mailUnderWay()
 	unsure := underWay || !r.covers(adopted)
 	t := &wire.Totals{Parts: int32(r.partCount() - 1), ArchiveBytes: r.archiveBytes, Embeds: embeds, Fetching: unsure, Working: unsure, Own: unsure, Sending: unsure}
+	t.Halted = !r.covers(adopted)
 	for _, p := range r.parts {
 		if p == asker {
 			continue
@@ -262,6 +263,7 @@ func (r *Root) totalsBeside(asker *part) *wire.Totals {
 		if s == nil {
 			s = &wire.PartStatus{Fetching: true, Working: true, Own: true, Pending: max(pending(at), 0), Embeds: embedsLeft(at)}
 		}
+		t.Halted = t.Halted || s.Halted || now.Sub(r.heard[p.adopted.Number]) > silentPart
 		t.Sending = t.Sending || !s.Stopped && !s.Released
 		if t.LinkedFiles += max(s.Files.GetTaken()-at.LinkedFiles, 0); len(t.ExpiringAt) < maxExpiringAt {
 			t.ExpiringAt = append(t.ExpiringAt, s.ExpiringAt...)

@@ -146,7 +146,7 @@ func BenchmarkASecondOfAGiant(b *testing.B) {
 				} else if taken[n] == nil {
 					taken[n] = map[int32]int64{}
 				}
-				for _, mail := range r.Answer(report).Mail {
+				for _, mail := range r.Answer(time.Time{}, report).Mail {
 					taken[n][mail.From] = mail.Batches[len(mail.Batches)-1].Sequence
 				}
 				r.IsDue(time.Time{})
@@ -174,12 +174,12 @@ func TestMailForAPartThatIsAwayHoldsUpNoOtherMailUntilTheRootIsFull(t *testing.T
 		sender.OutboxAfter, sender.OutboxThrough = taken, sequence
 		receiver := report(2, 2*sequence, &wire.PartState{Cursors: map[int32]int64{1: taken}})
 		adoptAll(t, r, time.Time{}, sender, receiver)
-		for _, mail := range r.Answer(receiver).Mail {
+		for _, mail := range r.Answer(time.Time{}, receiver).Mail {
 			taken = mail.Batches[0].Sequence
 		}
 		adoptAll(t, r, time.Time{}, report(2, 2*sequence+1, &wire.PartState{Cursors: map[int32]int64{1: taken}}))
 		r.Committed(r.BeginCommit(time.Time{}, false).Position)
-		if confirmed := r.Answer(sender).ConfirmedBatch; confirmed > 0 || sequence > 1000 {
+		if confirmed := r.Answer(time.Time{}, sender).ConfirmedBatch; confirmed > 0 || sequence > 1000 {
 			t.Fatalf("after %d batches, %d are confirmed", sequence, confirmed)
 		}
 	}

@@ -295,7 +295,7 @@ func (w *world) deliver(harm bool) {
 			if err := h.root.Adopt(time.Time{}, m.report); err != nil && h.token == w.tokens[0] {
 				w.t.Fatal(err)
 			} else if err == nil { // A root that was replaced lacks what its successor has confirmed.
-				w.net = append(w.net, message{m.report, h.root.Answer(m.report)})
+				w.net = append(w.net, message{m.report, h.root.Answer(time.Time{}, m.report)})
 			}
 		case m.answer != nil && h.number == numberOf(m.report) && h.token == m.report.Token:
 			w.hear(h, m)
