@@ -22,7 +22,7 @@ func TestContractOfSecondRequests(t *testing.T) {
 	t.Cleanup(proxy.Close)
 	d := deploy(t, binary, t.TempDir(), web, "--workers", "2", "--proxy", proxy.URL, "--connect-to", "*.example="+secure.Listener.Addr().String())
 	together(t, d.operator, map[string]func(user){
-		"HTTP/2": onlyHTTP2, "a hidden cut": hiddenCut, "an inner page's cookie": innerCookie, "films": wholeFilms,
+		"HTTP/2": onlyHTTP2, "either protocol": eitherProtocol, "a hidden cut": hiddenCut, "an inner page's cookie": innerCookie, "films": wholeFilms,
 	})
 }
 
@@ -54,6 +54,16 @@ func onlyHTTP2(u user) {
 		seed := "https://" + host + "/"
 		for url, page := range u.submit(seed, hasty).finishes("", seed+" "+seed+"a", 1) {
 			same(u.T, url, page.header.Get("WARC-Protocol")+" "+page.block[:12], "h2 HTTP/1.1 200")
+		}
+	}
+}
+
+func eitherProtocol(u user) {
+	for host, c := range map[string]struct{ keepAlive, protocol string }{"kept.example": {"true", "h2"}, "alone.example": {"false", "http/1.1"}} {
+		u.web.site(host, routes{"/robots.txt": respond(404, ""), "*": linksTo("/a")})
+		seed := "https://" + host + "/"
+		for url, page := range u.submit(seed, hasty, `"keep_alive": `+c.keepAlive).finishes("", seed+" "+seed+"a", 0) {
+			same(u.T, url, page.header.Get("WARC-Protocol"), c.protocol)
 		}
 	}
 }

@@ -1,5 +1,5 @@
-// Package fetch makes HTTP/1.1 requests and keeps their bytes exactly as they
-// crossed the wire. Where a site refuses those, it speaks HTTP/2.
+// Package fetch makes requests by HTTP/1.1, whose bytes it keeps exactly as they
+// crossed the wire, and by HTTP/2 where a site offers that.
 //
 // It is a client of our own because an archive needs what general clients hide:
 // the raw response, and certainty about how often a site was asked. A fetch runs
@@ -302,7 +302,7 @@ func converse(conn *conn, reader *timedReader, maxBodyBytes int64, x *Exchange) 
 	}
 	reusable, err = x.readBody(reader, reader.beginSample(x, maxBodyBytes))
 	x.Took = serverTime(time.Since(sending), conn.roundTrip(), conn.reused)
-	x.endedByClose = x.framing.left == untilClose && !x.byHTTP2
+	x.endedByClose = x.hasOpenEnd()
 	x.closedByProxy = conn.proxied && x.endedByClose && (conn.records == nil || conn.records.ended)
 	x.Live = reader.tookSample(x)
 	if conn.stray = x.stray; conn.reused && x.twice { // Either may be the answer. On a new connection it is the first.

@@ -71,11 +71,14 @@ func (x *Exchange) SmallContent() ([]byte, bool) {
 // CodingBreaksOff reports whether a small body ended with its connection, and before the end of its
 // content encoding. Nothing else shows that such a body is incomplete.
 func (x *Exchange) CodingBreaksOff() bool {
-	if x.framing.left == untilClose {
+	if x.hasOpenEnd() {
 		x.SmallContent()
 	}
-	return x.framing.left == untilClose && x.decoded.unfinished
+	return x.hasOpenEnd() && x.decoded.unfinished
 }
+
+// hasOpenEnd reports whether nothing but the end of its connection ends the body. HTTP/2 marks that end itself.
+func (x *Exchange) hasOpenEnd() bool { return x.framing.left == untilClose && !x.byHTTP2 }
 
 // CodingFailed reports whether the content that has been read so far was less than the body holds, because that is damaged or cannot be decoded.
 func (x *Exchange) CodingFailed() bool { return x.decoded.failed }
@@ -118,7 +121,7 @@ func (x *Exchange) claimedSize() int {
 	if x.framing.chunked {
 		body = body[:max(0, bytes.LastIndex(body, []byte("\r\n0\r\n")))]
 	}
-	if len(body) < len(x.head)+4 || x.Truncated != "" || x.framing.left == untilClose || x.Header("Content-Encoding") != "gzip" {
+	if len(body) < len(x.head)+4 || x.Truncated != "" || x.hasOpenEnd() || x.Header("Content-Encoding") != "gzip" {
 		return 0
 	}
 	if size := int64(binary.LittleEndian.Uint32(body[len(body)-4:])); size < maxUsualRatio*x.BodySize() {

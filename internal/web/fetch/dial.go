@@ -134,6 +134,7 @@ func (d *dialer) connectOnce(ctx context.Context, to line, secure handshake, rel
 			return nil, err
 		}
 	}
+	c.line.offersHTTP2 = c.http2 != nil // A site that has declined it gets no further offer.
 	return c, nil
 }
 

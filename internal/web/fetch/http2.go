@@ -36,8 +36,8 @@ const (
 // Read then gives the response, and io.EOF only if the site has said that it is whole.
 type http2Conn struct {
 	net.Conn
-	in     *bufio.Reader
-	out    bytes.Buffer // frames that have yet to be sent
+	in     *bufio.Reader // only to peek, since TLS has a buffer
+	out    bytes.Buffer  // frames that have yet to be sent
 	frames *http2.Framer
 
 	window, newWindow int // how much may be sent on the connection, and on a new stream
@@ -56,10 +56,11 @@ type http2Stream struct {
 }
 
 func newHTTP2Conn(secure net.Conn) *http2Conn {
-	c := &http2Conn{Conn: secure, in: bufio.NewReaderSize(secure, frameHeaderBytes+frameBytes), window: firstWindow, newWindow: firstWindow}
+	c := &http2Conn{Conn: secure, in: bufio.NewReaderSize(secure, frameHeaderBytes), window: firstWindow, newWindow: firstWindow}
 	c.frames = http2.NewFramer(&c.out, c.in)
 	c.frames.ReadMetaHeaders, c.frames.MaxHeaderListSize = hpack.NewDecoder(tableBytes, nil), maxHeadBytes
 	c.frames.SetMaxReadFrameSize(frameBytes)
+	c.frames.SetReuseFrames()
 	c.out.WriteString(http2.ClientPreface)
 	// Writing a frame to a buffer cannot fail, here and below.
 	_ = c.frames.WriteSettings(http2.Setting{ID: http2.SettingEnablePush}, http2.Setting{ID: http2.SettingInitialWindowSize, Val: ourWindow},

@@ -49,6 +49,84 @@ func contentOf(t *testing.T, client *Client, req Request) (*Exchange, string) {
 	return x, string(content)
 }
 
+// fallBack leaves a client as trouble with a site's HTTP/2 would.
+func fallBack(client *Client, url string) {
+	client.learn(Request{URL: url}.line(), getsHTTP2, triesHTTP1, false, false)
+}
+
+func TestASiteThatOffersHTTP2GetsAllVisitsOnOneConnection(t *testing.T) {
+	site, client, conns := secureSite(t, func(w http.ResponseWriter, r *http.Request) { io.WriteString(w, r.URL.Path) }, "h2", "http/1.1")
+	for i := range 20 {
+		series, path := client.NewSeries(t.Context()), "/"+strconv.Itoa(i)
+		if x, got := contentOf(t, client, Request{URL: site.URL + path, Series: series}); got != path || x.Protocol() != "h2" || x.Doubt != nil {
+			t.Errorf("%s got %q by %s, in doubt: %v", path, got, x.Protocol(), x.Doubt != nil)
+		}
+		series.Settle()
+	}
+	if conns.Load() != 1 {
+		t.Errorf("the site got %d connections", conns.Load())
+	}
+}
+
+func TestRequestsThatAreAloneGoByHTTP1(t *testing.T) {
+	site, client, _ := secureSite(t, func(http.ResponseWriter, *http.Request) {}, "h2", "http/1.1")
+	for range 2 {
+		if x, _ := contentOf(t, client, Request{URL: site.URL + "/", Alone: true}); x.Protocol() != "http/1.1" {
+			t.Errorf("it came by %s", x.Protocol())
+		}
+	}
+}
+
+func TestASiteWhoseHTTP2BreaksOffIsAskedByHTTP1(t *testing.T) {
+	site, client, _ := secureSite(t, func(w http.ResponseWriter, r *http.Request) {
+		io.WriteString(w, "half")
+		if w.(http.Flusher).Flush(); r.ProtoMajor == 2 && r.URL.Path == "/large" {
+			panic(http.ErrAbortHandler)
+		}
+	}, "h2", "http/1.1")
+	for _, c := range []struct{ path, truncated string }{{"/", ""}, {"/large", TruncatedDisconnect}, {"/", ""}, {"/large", ""}} {
+		if x, _ := contentOf(t, client, Request{URL: site.URL + c.path}); x.Truncated != c.truncated {
+			t.Errorf("%s by %s is truncated by %q", c.path, x.Protocol(), x.Truncated)
+		}
+	}
+}
+
+func TestARedirectByHTTP2StandsAgainstOneThatSendsHTTP1Away(t *testing.T) {
+	for old, wantRequests := range map[string]int32{"/old": 3, "/new?by=1": 2} {
+		var requests atomic.Int32
+		site, client, _ := secureSite(t, func(w http.ResponseWriter, r *http.Request) {
+			requests.Add(1)
+			http.Redirect(w, r, map[int]string{1: old, 2: "/new"}[r.ProtoMajor], http.StatusFound)
+		}, "h2", "http/1.1")
+		x, _ := contentOf(t, client, Request{URL: site.URL + "/"})
+		for i := 0; x.NextTrial != "" && i < 5; i++ {
+			x, _ = contentOf(t, client, Request{URL: site.URL + "/", Trial: x.NextTrial})
+		}
+		if got := x.Header("Location"); !strings.HasPrefix(got, "/new") || requests.Load() != wantRequests {
+			t.Errorf("beside %s, %s stands after %d requests", old, got, requests.Load())
+		}
+	}
+}
+
+func TestASecondAnswerByHTTP2IsTakenForNoOtherPage(t *testing.T) {
+	var wire bytes.Buffer
+	frames := http2.NewFramer(&wire, nil)
+	answer := func(stream uint32, body string) {
+		frames.WriteHeaders(http2.HeadersFrameParam{StreamID: stream, BlockFragment: []byte{0x88}, EndHeaders: true})
+		frames.WriteData(stream, true, []byte(body))
+	}
+	answer(1, "first")
+	answer(1, "Thank you.")
+	answer(3, "second")
+	c := newHTTP2Conn(script{text: &wire})
+	for _, want := range []string{"first", "second"} {
+		io.WriteString(c, "GET / HTTP/1.1\r\nHost: a\r\n\r\n")
+		if got, err := io.ReadAll(c); err != nil || string(got) != "HTTP/1.1 200 OK\r\n\r\n"+want {
+			t.Errorf("got %q: %v", got, err)
+		}
+	}
+}
+
 func TestASiteThatTurnsHTTP1AwayGetsTheNextRequestByHTTP2(t *testing.T) {
 	for _, status := range []int{0, 302, 403, 421, 426, 503, 505} {
 		var requests atomic.Int32
@@ -65,6 +143,7 @@ func TestASiteThatTurnsHTTP1AwayGetsTheNextRequestByHTTP2(t *testing.T) {
 		_, proxied, _ := behindProxy(t, "200 OK", site.Listener.Addr().String())
 		for url, client := range map[string]*Client{site.URL + "/": direct, "https://public.test/": proxied} {
 			var next string
+			fallBack(client, url)
 			if x, err := client.Do(t.Context(), Request{URL: url}); err == nil {
 				next = x.NextTrial
 				if x.Close(); x.Protocol() != "http/1.1" || (next != "") == (status == 503) {
@@ -99,6 +178,15 @@ func statusAfterTrials(t *testing.T, client *Client, url string) int {
 }
 
 func TestNoAnswerCostsASiteThatServesByOnlyOneProtocol(t *testing.T) {
+	fromEitherProtocol(t, noAnswerCosts)
+}
+
+func fromEitherProtocol(t *testing.T, test func(t *testing.T, begin func(*Client, string))) {
+	t.Run("h2", func(t *testing.T) { test(t, func(*Client, string) {}) })
+	t.Run("http1", func(t *testing.T) { test(t, fallBack) })
+}
+
+func noAnswerCosts(t *testing.T, begin func(*Client, string)) {
 	for served, refusals := range map[int][]int{1: {0, 400, 403, 421, 503, 505}, 2: {0, 403, 426, 503, 505}} {
 		for _, refusal := range refusals {
 			for _, statuses := range [][]int{{403, 200, 200}, {302, 200, 403, 200}, {404, 200, 403, 200, 403, 403, 302, 200}} {
@@ -112,6 +200,7 @@ func TestNoAnswerCostsASiteThatServesByOnlyOneProtocol(t *testing.T) {
 					}
 					http.Redirect(w, r, "/elsewhere", status)
 				}, "h2", "http/1.1")
+				begin(client, site.URL)
 				var got []int
 				for _, status := range statuses {
 					got = append(got, statusAfterTrials(t, client, site.URL+"/"+strconv.Itoa(status)))
@@ -125,6 +214,10 @@ func TestNoAnswerCostsASiteThatServesByOnlyOneProtocol(t *testing.T) {
 }
 
 func TestNoOutageCostsASiteThatServesByOnlyOneProtocol(t *testing.T) {
+	fromEitherProtocol(t, noOutageCosts)
+}
+
+func noOutageCosts(t *testing.T, begin func(*Client, string)) {
 	for served := 1; served <= 2; served++ {
 		for _, refusal := range []int{403, 302} {
 			for before, longest := range []int32{maxTrialFailures - 1, 3 * maxTrialFailures} {
@@ -137,6 +230,7 @@ func TestNoOutageCostsASiteThatServesByOnlyOneProtocol(t *testing.T) {
 							w.WriteHeader(http.StatusServiceUnavailable)
 						}
 					}, "h2", "http/1.1")
+					begin(client, site.URL)
 					for page := range 4 {
 						if page == before {
 							left.Store(failures)
@@ -163,6 +257,7 @@ func TestAHandshakeThatBreaksOffDoesNotShowThatASiteLacksHTTP2(t *testing.T) {
 			w.WriteHeader(http.StatusForbidden)
 		}
 	}, "h2", "http/1.1")
+	fallBack(client, site.URL)
 	dial, dials := client.dialer.dial, 0
 	client.dialer.dial = func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial(ctx, network, address)
@@ -176,14 +271,14 @@ func TestAHandshakeThatBreaksOffDoesNotShowThatASiteLacksHTTP2(t *testing.T) {
 	}
 }
 
-func TestARefusalStandsWhereThereIsNoHTTP2AndCostsOneHandshake(t *testing.T) {
+func TestARefusalStandsWhereThereIsNoHTTP2AndCostsNoHandshake(t *testing.T) {
 	site, client, conns := secureSite(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(403) }, "http/1.1")
 	for range 3 {
 		if x, _ := contentOf(t, client, Request{URL: site.URL + "/"}); x.NextTrial != "" {
 			t.Error("it is to be asked for again")
 		}
 	}
-	if conns.Load() != 2 {
+	if conns.Load() != 1 {
 		t.Errorf("the site got %d connections", conns.Load())
 	}
 }
@@ -212,7 +307,7 @@ func TestHTTP2GivesWholeBodiesAsWholeAndCutOnesAsCut(t *testing.T) {
 		{"/", "a=1", "a=1", "", 0, 1}, {"/", "", "", "", 0, 1}, {"/", long, long, "", 0, 1}, {"/large", "", large, "", 0, 1},
 		{"/large", "", "01234", TruncatedLength, 5, 1}, {"/cut", "a=1", "a=1", TruncatedDisconnect, 0, 2},
 	} {
-		x, got := contentOf(t, client, Request{URL: site.URL + c.path, Cookie: c.cookie, MaxBodyBytes: c.limit, Trial: trial{1, 403, true}.String()})
+		x, got := contentOf(t, client, Request{URL: site.URL + c.path, Cookie: c.cookie, MaxBodyBytes: c.limit, Trial: trial{1, 403, true, 0}.String()})
 		if got != c.want || x.Truncated != c.truncated || !strings.HasPrefix(x.Head(), "HTTP/1.1 200 OK\r\n") || conns.Load() != c.conns {
 			t.Errorf("%s: got %.20q, truncated by %q, on connection %d, after %q", c.path, got, x.Truncated, conns.Load(), x.Head())
 		}

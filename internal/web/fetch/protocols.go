@@ -1,13 +1,14 @@
 package fetch
 
-// Only HTTP/1.1 can be archived byte for byte, so a line begins with that. Browsers prefer HTTP/2, and some sites therefore turn
-// all others away, or send them elsewhere. Others again refuse our HTTP/2. So a URL that gets what may be a refusal is asked for by
-// the other protocol too, and the better answer stands. A line changes its protocol only for one that has served a page.
+// HTTP/2 names each response's request, so its connections can be kept (see surplus.go), and a line begins by offering it.
+// Some sites refuse our HTTP/2. Others turn all but HTTP/2 away, or send them elsewhere. So a URL that gets what may be a refusal is asked
+// for by the other protocol too, and the better answer stands. A line changes its protocol only for one that has served a page.
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"net/http"
 	"slices"
 	"strings"
@@ -30,9 +31,10 @@ const (
 type habit uint8
 
 const (
-	unknownHabit habit = iota
-	servesHTTP1        // some URLs, at least
-	lacksHTTP2         // it is not offered, or gives no answer
+	noHabit     habit = iota // nothing has been asked of it yet
+	triesHTTP1               // for want of anything better
+	servesHTTP1              // some URLs, at least
+	lacksHTTP2               // it is not offered, or gives no answer
 	getsHTTP2
 	lacksHTTP1
 )
@@ -42,15 +44,34 @@ type trial struct {
 	requests    int
 	firstStatus int
 	nextByHTTP2 bool
+	firstTarget uint32 // a checksum, if the first answer was a redirect
 }
 
-func (t trial) String() string { return fmt.Sprint(t.requests, t.firstStatus, t.nextByHTTP2) }
+// firstWasBetter compares x with the other protocol's answer. Of two refusals, that by HTTP/1.1 is likelier to be
+// the URL's own. Of two redirects, that by HTTP/2 is, since no site sends browsers away.
+func (t trial) firstWasBetter(x *Exchange, known record) bool {
+	switch {
+	case x.Status/100 == 3 && t.firstStatus/100 == 3:
+		return !x.byHTTP2 && x.targetChecksum() != t.firstTarget
+	case !isRefusal(x.Status), x.Status == t.firstStatus, namesProtocol(t.firstStatus):
+		return false
+	}
+	return x.byHTTP2 || known.servedHTTP2 || namesProtocol(x.Status) || !isRefusal(t.firstStatus)
+}
+
+// targetChecksum leaves out the query, which may differ each time.
+func (x *Exchange) targetChecksum() uint32 {
+	target, _, _ := strings.Cut(x.Header("Location"), "?")
+	return crc32.ChecksumIEEE([]byte(target))
+}
+
+func (t trial) String() string { return fmt.Sprint(t.requests, t.firstStatus, t.nextByHTTP2, t.firstTarget) }
 
 func parseTrial(text string) (t trial) {
 	if text == "" {
 		return t
 	}
-	if _, err := fmt.Sscan(text, &t.requests, &t.firstStatus, &t.nextByHTTP2); err != nil {
+	if n, _ := fmt.Sscan(text, &t.requests, &t.firstStatus, &t.nextByHTTP2, &t.firstTarget); n < 3 { // Format 13 stored three.
 		return trial{}
 	}
 	return t
@@ -80,15 +101,26 @@ func (c *Client) recordOf(l line) (known record) {
 	return known
 }
 
+// firstHabit is for HTTP/1.1 where no connection is to be kept, since only that can be archived byte for byte.
+func (r Request) firstHabit() habit {
+	if r.Alone {
+		return triesHTTP1
+	}
+	return getsHTTP2
+}
+
 // exchangeByHabit chooses the protocol for a request, and learns from its outcome.
 func (c *Client) exchangeByHabit(ctx context.Context, req Request, x *Exchange) error {
 	l, tried := req.line(), parseTrial(req.Trial)
 	known, to := c.recordOf(l), l
+	if known.habit == noHabit {
+		known.habit = req.firstHabit()
+	}
 	was := known.habit
 	onTrial := tried.requests > 0 && was != lacksHTTP2 && was != lacksHTTP1
 	if to.offersHTTP2 = was == getsHTTP2 || was == lacksHTTP1; onTrial {
 		if tried.requests == 1 && c.trialFailures(req) >= maxTrialFailures && !known.hasServed(tried.nextByHTTP2) {
-			tried = trial{2, tried.firstStatus, !tried.nextByHTTP2}
+			tried = trial{2, tried.firstStatus, !tried.nextByHTTP2, 0}
 		}
 		to.offersHTTP2 = tried.nextByHTTP2
 	}
@@ -105,13 +137,15 @@ func (c *Client) exchangeByHabit(ctx context.Context, req Request, x *Exchange) 
 			now = lacking(to.offersHTTP2)
 		}
 	case failed && to.offersHTTP2:
-		if err != nil || again {
-			now = unknownHabit
+		if err != nil || again || !x.byHTTP2 || !known.servedHTTP2 {
+			now = triesHTTP1
 		}
 	case failed:
-		if was != lacksHTTP2 && (was == unknownHabit || again) {
+		if was != lacksHTTP2 && (was == triesHTTP1 || again) {
 			now = getsHTTP2 // If that is refused, a trial leads back.
 		}
+	case was == getsHTTP2 && !onTrial && x.byHTTP2 && x.Truncated == TruncatedDisconnect: // It may be the site's HTTP/2 that breaks off.
+		now = triesHTTP1
 	default:
 		now = c.judgeAnswer(ctx, l, to.offersHTTP2, known, tried, x)
 	}
@@ -124,9 +158,9 @@ func (c *Client) learn(l line, was, now habit, served, byHTTP2 bool) {
 	before := c.recordOf(l)
 	after := record{before.habit, before.servedHTTP1 || served && !byHTTP2, before.servedHTTP2 || served && byHTTP2}
 	if now == lacksHTTP1 && after.servedHTTP1 || now == lacksHTTP2 && after.servedHTTP2 {
-		now = unknownHabit
+		now = triesHTTP1
 	}
-	if now != was {
+	if now != was || before.habit == noHabit {
 		after.habit = now
 	}
 	if after != before {
@@ -180,22 +214,22 @@ func (c *Client) judgeAnswer(ctx context.Context, l line, offered bool, known re
 		return lacksHTTP2
 	case !offered && x.byHTTP2: // The handshake allowed nothing else.
 		return lacksHTTP1
-	case tried.requests == 0 && x.mayRefuseProtocol(was != unknownHabit && known.hasServed(x.byHTTP2)):
+	case tried.requests == 0 && x.mayRefuseProtocol(was != triesHTTP1 && known.hasServed(x.byHTTP2)):
 		if !x.byHTTP2 && !c.speaksHTTP2(ctx, l) {
 			return lacksHTTP2
 		}
-		x.NextTrial = trial{1, x.Status, !x.byHTTP2}.String()
+		x.NextTrial = trial{1, x.Status, !x.byHTTP2, x.targetChecksum()}.String()
 		if known.hasServed(!x.byHTTP2) && !known.hasServed(x.byHTTP2) { // Only trouble has led the line here.
 			return preferring(!x.byHTTP2)
 		}
-	case tried.requests == 1 && isRefusal(x.Status) && x.Status != tried.firstStatus && !namesProtocol(tried.firstStatus):
-		x.NextTrial = trial{2, tried.firstStatus, !x.byHTTP2}.String()
+	case tried.requests == 1 && tried.firstWasBetter(x, known):
+		x.NextTrial = trial{2, tried.firstStatus, !x.byHTTP2, 0}.String()
 	case x.Status/100 == 3, isRefusal(x.Status):
 	case !x.byHTTP2:
 		return servesHTTP1
 	case x.Status/100 != 2:
 	case was == servesHTTP1: // It may be this one URL that needs it.
-		return unknownHabit
+		return triesHTTP1
 	default:
 		return getsHTTP2
 	}
