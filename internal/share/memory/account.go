@@ -158,13 +158,13 @@ func (a *Account) MayFetch() bool {
 }
 
 // NearLimit reports whether the crawl should store its pages without waiting
-// for the next commit interval, so as not to be stopped. So many of its bytes are on their way to the store already.
+// for the next commit interval, so as not to be stopped. So many of its bytes would not leave any sooner for that.
 func (a *Account) NearLimit(leaving int64) bool {
 	t := a.tree
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	held := a.pagesBytes()
-	return held-leaving > MaxPagesBytes/2 || t.used.of(inTransit) > t.ceiling(inTransit)/2 && !a.isOwed(inTransit, 2*held)
+	held := a.pagesBytes() - leaving
+	return held > MaxPagesBytes/2 || t.used.of(inTransit) > t.ceiling(inTransit)/2 && !a.isOwed(inTransit, 2*held)
 }
 
 // OverBudget reports whether the crawl has more state than its part, on a worker that has no room for that.

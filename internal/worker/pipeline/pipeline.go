@@ -123,6 +123,7 @@ type Pipeline struct {
 	verdicts     verdicts
 	searching    chan struct{} // holds a token for each slow page that is searched for links
 	uploading    atomic.Int64  // what is charged for large pages on their way to the store
+	unread       atomic.Int64  // and for responses that wait for the CPU
 	firstRequest sync.Once
 	known        atomic.Pointer[collection.Known]
 	unreadAt     atomic.Int64   // when that last failed to find an original, in Unix nanoseconds
@@ -241,9 +242,9 @@ func (p *Pipeline) finishWork() {
 }
 
 // ShouldFlush reports whether the sink should store its pages at once, because their
-// memory will soon stop the crawl.
+// memory will soon stop the crawl. Responses that wait for the CPU do not count, since no commit would free those.
 func (p *Pipeline) ShouldFlush() bool {
-	return p.memory.Used(memory.Links) > maxLinkBytes*3/4 || p.memory.NearLimit(min(p.uploading.Load(), memory.MaxPagesBytes/4))
+	return p.memory.Used(memory.Links) > maxLinkBytes*3/4 || p.memory.NearLimit(min(p.uploading.Load()+p.unread.Load(), memory.MaxPagesBytes/4))
 }
 
 // Reserve charges the crawl for records that its sink has made itself.
