@@ -65,14 +65,16 @@ func (x *Exchange) targetChecksum() uint32 {
 	return crc32.ChecksumIEEE([]byte(target))
 }
 
-func (t trial) String() string { return fmt.Sprint(t.requests, t.firstStatus, t.nextByHTTP2, t.firstTarget) }
+func (t trial) String() string {
+	return fmt.Sprint(t.requests, t.firstStatus, t.nextByHTTP2, t.firstTarget)
+}
 
 func parseTrial(text string) (t trial) {
 	if text == "" {
 		return t
 	}
-	if n, _ := fmt.Sscan(text, &t.requests, &t.firstStatus, &t.nextByHTTP2, &t.firstTarget); n < 3 { // Format 13 stored three.
-		return trial{}
+	if _, err := fmt.Sscan(text, &t.requests, &t.firstStatus, &t.nextByHTTP2, &t.firstTarget); err != nil {
+		return trial{} // It begins again.
 	}
 	return t
 }
