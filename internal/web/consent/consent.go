@@ -68,7 +68,7 @@ func IsNotice(page []byte) bool {
 	}
 	var button *html.Node
 	for n := range root.Descendants() {
-		if n.Type == html.TextNode && assents(n.Data) && isControl(n.Parent) {
+		if n.Type == html.TextNode && isControl(n.Parent) && assents(n.Data) {
 			button = n.Parent
 		} else if n.Type == html.ElementNode && n.Data == "input" && assents(attribute(n, "value")) && attribute(n, "type") != "hidden" {
 			button = n
