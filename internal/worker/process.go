@@ -32,7 +32,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer lock.Close()
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
-	go collector.Pace{PercentOfScanned: 100, MostPercentOfLive: 100}.Keep(life)
+	go collector.Pace{PercentOfScanned: 250, MostPercentOfLive: 100}.Keep(life)
 	evidence, err := keepEvidence(life, cfg)
 	if err != nil {
 		cfg.Log.Warn("if this worker dies, it will not know why", "error", err)
