@@ -15,7 +15,7 @@ A tenant submitted 270 crawls, each with 1,000 random seeds of 1 KB. The coordin
 
 A crawl's first KiB is charged once. Five times would refuse a full queue of 100,000 ordinary crawls. A schedule keeps its seeds as before, since its own bound is 32 MiB.
 
-`TestTenantCannotFillTheLedgerWithSuspendedCrawls` wanted 250 to 256 crawls of 1 MiB to fit. It now wants 50 to 52.
+`TestTenantCannotFillTheLedgerWithSuspendedCrawls` wanted 250 to 256 crawls of 1 MiB to fit. It now wants 50 to 52. `TestContractOfBounds` counts five times too, and its bulky crawl has a secret header, so that the seeds stay in the ledger.
 
 ## Small suspended crawls
 A suspended crawl counts against no limit but the tenant's 256 MiB, where the smallest was charged under 2 KiB. So about 150,000 would fit. A tenant submitted and suspended crawls of one seed, in one run each:

@@ -30,10 +30,10 @@ func TestContractOfRemembering(t *testing.T) {
 	})
 }
 
-// bulky is a request of nearly the 1 MiB that a body may have. With more seeds, they would go to the store.
+// bulky is a request of nearly the 1 MiB that a body may have. Without a secret, its seeds would go to the store.
 func bulky(host string) string {
 	seeds, _ := json.Marshal(strings.Fields(numbered("http://"+host+"/%04d"+strings.Repeat("x", 1025-len(host)), 1000)))
-	return `{"seeds": ` + string(seeds) + "}"
+	return `{"headers": {"X-Key": "k"}, "seeds": ` + string(seeds) + "}"
 }
 
 // eachRate floods each kind of call, with more calls waiting than 10 s allow. Large JSON counts as many.
@@ -105,7 +105,7 @@ func seedAllowance(s shell) {
 		}
 		ids = append(ids, r.text("id"))
 	}
-	same(s.T, fmt.Sprint(len(ids), " requests are 256 MiB, within 2%"), (len(ids)*len(body)>>20+2)/5, 256/5)
+	same(s.T, fmt.Sprint(len(ids), " requests, five times over, are 256 MiB within 2%"), (5*len(ids)*len(body)>>20+2)/5, 256/5)
 	patterns, _ := json.Marshal(strings.Fields(numbered("%d"+strings.Repeat("y", 500), 100)))
 	grown := slices.IndexFunc(ids, func(id string) bool {
 		return ask(u.API[0], owner.token, "PATCH", "/v1/crawls/"+id, `{"scope": {"exclude": `+string(patterns)+"}}").status != 200
