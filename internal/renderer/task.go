@@ -36,7 +36,8 @@ type task struct {
 	written leftout.Tally           // the links by ftp and the like that the worker has counted in the page's text
 	savedIn map[browser.Link]string // their crawl.SavedIn
 
-	againBytes int // of the URLs in Again
+	givenUp    []string // what an earlier load had waited for, until the holder told it to go on without
+	againBytes int      // of the URLs in Again
 }
 
 // runTask renders a page, unless it should wait for more of the archive, or nothing has come of its waiting.
@@ -82,6 +83,9 @@ func (j *task) run(ctx context.Context, awaited []string, terms *partition.Terms
 	}
 	if j.page.Scripts == 0 {
 		return j.findSpoiled(ctx, terms.Spec.Retry.Of)
+	}
+	if j.page.Steps > 0 && !j.page.RanToEnd {
+		j.givenUp = slices.DeleteFunc(slices.Clone(j.page.Missed), func(name string) bool { return slices.Contains(awaited, name) })
 	}
 	return j.render(ctx, terms)
 }

@@ -36,6 +36,23 @@ func TestAPageThatLiesInAGapIsNotTriedForEver(t *testing.T) {
 	})
 }
 
+func TestALoadDoesNotWaitAgainForAFileThatItWasToGoWithout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const file = "http://h.test/data"
+		saved := &crawlArchive{
+			Renderer: &Renderer{index: archive.NewIndex(storetest.New(), 1<<20), records: lru.New(1 << 20)},
+			job:      &wire.RenderJob{Crawl: "c"}, manifest: archive.Manifest{Crawl: "c", Head: &wire.Head{Position: &wire.Position{}}}, located: time.Now(),
+		}
+		j := &task{archive: saved, page: &wire.RenderPage{Scripts: 1, Steps: 3, Missed: []string{file}}, judge: judge{from: crawl.Entry{URL: "http://h.test/"}}}
+		if err := j.run(t.Context(), nil, &partition.Terms{Spec: crawl.DefaultSpec()}); err != nil {
+			t.Fatal(err)
+		}
+		if err := j.wait(t.Context(), browser.Wait{Result: browser.Result{Missed: []browser.Miss{{URL: file, Again: true}}}}); err != nil || j.page.Steps != 3 {
+			t.Errorf("it has waited, at step %d: %v", j.page.Steps, err)
+		}
+	})
+}
+
 // A load that ends with pack.ErrDamaged is its page's last.
 func TestARecordWhoseObjectIsMissingCountsAsDamaged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

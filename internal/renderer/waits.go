@@ -52,11 +52,11 @@ func (j *task) noteProgress(result browser.Result) {
 
 // wait is browser.Page.Wait.
 func (j *task) wait(ctx context.Context, w browser.Wait) error {
-	// Some may have been committed since the page asked.
+	// Some may have been committed since the page asked. To wait again for one that was given up could cost load after load where memory is short.
 	hasMisses := slices.ContainsFunc(w.Missed, func(miss browser.Miss) bool { return miss.Again })
 	w.Missed = slices.DeleteFunc(w.Missed, func(miss browser.Miss) bool {
 		_, found := j.archive.find(ctx, miss.Name())
-		return !errors.Is(found, browser.ErrMissing)
+		return !errors.Is(found, browser.ErrMissing) || slices.Contains(j.givenUp, miss.Name())
 	})
 	if hasMisses && len(w.Missed) == 0 {
 		return nil
