@@ -109,6 +109,14 @@ func (v *visit) hasFilledRoom() bool {
 	return len(v.awaited) > 0 && v.lent.ByteRoom > 0 && v.fetchedBytes >= v.lent.ByteRoom
 }
 
+// freeDoubted gives up the visit's connection if the memory of its pages in doubt is needed, since those cannot be stored.
+// While responses wait for the CPU, memory comes free without that.
+func (p *Pipeline) freeDoubted(v *visit) {
+	if p.ShouldFlush() || !p.HasMemory() && p.unread.Load() == 0 {
+		v.series.Settle()
+	}
+}
+
 func (p *Pipeline) endSeries(v *visit) {
 	if v.series.IsOpen() || len(v.doubted) > 0 {
 		p.swapSlot(v, nil)

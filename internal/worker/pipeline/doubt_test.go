@@ -5,6 +5,9 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/share/memory"
+	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
 func TestPagesThatStandTogetherAreDeliveredInTheirOrder(t *testing.T) {
@@ -21,6 +24,24 @@ func TestPagesThatStandTogetherAreDeliveredInTheirOrder(t *testing.T) {
 		}
 		if c.finish(); len(got) != 5000 || !slices.IsSorted(got) {
 			t.Errorf("%d are delivered; in order: %v", len(got), slices.IsSorted(got))
+		}
+	})
+}
+
+func TestOnlyPagesThatCanBeStoredAskForAnEarlyCommit(t *testing.T) {
+	const size = 3 << 20
+	cfg := ample(t)
+	cfg.Memory = memory.NewTree(4 * size)
+	withRig(t, cfg, nil, func(t *testing.T, r *rig) {
+		c := r.crawl("a")
+		waiting := &response{memory: c.Reserve(0)}
+		if c.chargeUnread(waiting, size); c.HasMemory() || c.ShouldFlush() {
+			t.Errorf("while its responses wait, it has memory: %v, and asks: %v", c.HasMemory(), c.ShouldFlush())
+		}
+		resumed := c.resumed.Next()
+		c.Reserve(size)
+		if c.chargeUnread(waiting, 0); !c.ShouldFlush() || !wait.Closed(resumed) {
+			t.Errorf("once they are pages, it asks: %v, and its visits are woken: %v", c.ShouldFlush(), wait.Closed(resumed))
 		}
 	})
 }
