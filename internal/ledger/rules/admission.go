@@ -171,11 +171,13 @@ type Admission struct {
 	}
 	seedLists interface {
 		attach(t *Tx, record *wire.CrawlRecord, id string, first int64) (*wire.SeedListRecord, error)
+		listed(id string) *wire.SeedListRecord
 	}
 	webhooks interface{ checkEvents(tenant string) error }
 	workers  interface {
 		handOver(t *Tx, head *wire.Head, to *leaseState)
 		placeAnywhere(t *Tx, head *wire.Head) *leaseState
+		count() int
 	}
 }
 

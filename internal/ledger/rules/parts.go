@@ -16,10 +16,17 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// MaxParts is the most parts with which a crawl begins. The heads of a whole AdmissionBatch fit into one transaction.
-const MaxParts = 64
+const (
+	// A crawl begins divided if its seed list has more than wholeDomains.
+	wholeDomains = 100_000
+	// It gets a part for so many workers, since one holder keeps only a few borrowers busy. A longer
+	// list than seedsPerPart for each of those gets more parts, since each part's holder must sieve its seeds before any link.
+	workersPerPart, seedsPerPart = 2, 1_000_000
+	// The heads of a whole AdmissionBatch with mostParts fit into one transaction.
+	leastParts, mostParts = 2, 64
+)
 
-// mayBeDivided is false for the crawls that one holder must see whole.
+// mayBeDivided is false for the crawls that one holder must see whole. No change to a crawl makes it one of those.
 func mayBeDivided(spec *crawl.Spec) bool {
 	return !spec.IsImport() && !spec.IsRetry() && !spec.IsSignedIn() && spec.OnlyNew == nil
 }
@@ -45,18 +52,20 @@ func (a *Admission) enterInParts(s Submission, record *wire.CrawlRecord, root *w
 
 // partsFor returns the number of parts with which a crawl begins, or zero.
 func (a *Admission) partsFor(s Submission) int {
+	parts := a.config.Parts
+	if list := a.seedLists.listed(s.SeedList); parts == 0 && list.GetDomains() > wholeDomains {
+		parts = max(leastParts, a.workers.count()/workersPerPart, int(list.Seeds/seedsPerPart))
+	}
 	if slots := s.Spec.Limits.MaxSlots; !mayBeDivided(&s.Spec) || slots != nil && *slots == 1 {
 		return 0
 	}
-	return min(a.config.Parts, MaxParts, *cmp.Or(s.Spec.Limits.MaxSlots, new(MaxParts)))
+	return min(parts, mostParts, *cmp.Or(s.Spec.Limits.MaxSlots, &parts))
 }
 
 // checkParts refuses a change that a divided crawl could not follow.
 func (c *crawlState) checkParts(spec *crawl.Spec) error {
 	if slots := spec.Limits.MaxSlots; slots != nil && *slots < len(c.parts) {
 		return &BoundError{"limits.max_slots", fmt.Sprintf("the crawl is divided into %d parts, and each needs one", len(c.parts))}
-	} else if c.isDivided() && !mayBeDivided(spec) {
-		return fmt.Errorf("%w: the crawl is divided into parts, so it can neither sign in nor fetch only what is new", ErrConflict)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package rules_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -291,5 +292,31 @@ func TestNoHolderOfADividedCrawlOutlastsARestore(t *testing.T) {
 	}
 	if restored.Storage.SealedBytes() != b.Storage.SealedBytes() {
 		t.Errorf("it is charged %d bytes, and was %d", restored.Storage.SealedBytes(), b.Storage.SealedBytes())
+	}
+}
+
+func TestACrawlBeginsDividedIfItsListHasOverAHundredThousandDomains(t *testing.T) {
+	for _, c := range []struct {
+		workers, parts int
+		seeds, domains int64
+	}{
+		{12, 0, 5e6, 100_000}, {12, 6, 100_001, 100_001}, {1, 2, 200_000, 200_000}, {12, 20, 20e6, 500_000}, {300, 64, 200_000, 200_000},
+	} {
+		b := newBook(t, 10)
+		for i := range c.workers {
+			b.do(b.renewal(fmt.Sprint("w", i)))
+		}
+		list, err := proto.Marshal(&wire.SeedListRecord{Expires: 1, Seeds: c.seeds, Domains: c.domains, First: "http://a.example/"})
+		b.check(err)
+		b.write(kv.Txn{Then: []kv.Write{{Key: "list/list", Value: list}}})
+		b.do(func(s *rules.State, t *rules.Tx) {
+			s.Admit(t, func(a *rules.Admission) {
+				_, err := a.Submit(rules.Submission{ID: "giant", Spec: crawl.DefaultSpec(), SeedList: "list"})
+				b.check(err)
+			})
+		})
+		if parts := len(b.Crawls.Holdings("giant")) - 1; parts != c.parts {
+			t.Errorf("%+v: it has %d parts", c, parts)
+		}
 	}
 }

@@ -108,6 +108,8 @@ func usable(list *wire.SeedListRecord, tenant string) bool {
 // Has reports whether the objects of a list must be kept.
 func (s *SeedLists) Has(id string) bool { return s.byID[id] != nil }
 
+func (s *SeedLists) listed(id string) *wire.SeedListRecord { return s.byID[id] }
+
 // seedList returns a list on which the decision now depends, or nil.
 func (s *SeedLists) seedList(t *Tx, id string) *wire.SeedListRecord {
 	t.depend(keySeedList + id)

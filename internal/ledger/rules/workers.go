@@ -219,6 +219,9 @@ func (s *Workers) noteLoss(now time.Time, lease *leaseState) {
 	}
 }
 
+// count returns how many workers live.
+func (s *Workers) count() int { return len(s.newest) }
+
 // held returns the partitions whose heads name a lease.
 func (s *Workers) held(lease string) map[string]*crawlState {
 	if h := s.holdings[lease]; h != nil {
