@@ -32,7 +32,7 @@ func (p *Planner) planSplits(now time.Time) {
 			a.hotSince = heat{now, a.demand.Token}
 		}
 		isHot := now.Sub(a.hotSince.time) >= splitAfter && a.demand.Pending >= leastToSplit && cool > 0
-		if p.Splits && a.demand.Divisible && !a.isToSplit() && a.holder != nil && a.successor == nil && (isHot || a.demand.Discovered >= mostDiscovered) {
+		if a.demand.Divisible && !a.isToSplit() && a.holder != nil && a.successor == nil && (isHot || a.demand.Discovered >= mostDiscovered) {
 			a.splitToken, cool = a.demand.Token, cool-1
 			p.splitOrders = append(p.splitOrders, now)
 		}

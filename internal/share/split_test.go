@@ -20,7 +20,6 @@ func TestOnlyAPartitionWhoseHolderStaysHotIsSplit(t *testing.T) {
 		"no worker to spare":      {func(_ *wire.Demand, _, o *wire.Usage) { o.MemoryLoad = 0.9 }, false},
 	} {
 		p := plannerOf(64, "a", "b")
-		p.Splits = true
 		ordered := func(from, to float64, token int64) (first float64) {
 			for at := from; at < to; at += 0.5 {
 				giant := wants("giant", 1, 1000)
@@ -47,7 +46,6 @@ func TestOnlyAPartitionWhoseHolderStaysHotIsSplit(t *testing.T) {
 
 func TestOneSpareWorkerIsWorthOneSplit(t *testing.T) {
 	p := plannerOf(64, "a", "b", "spare")
-	p.Splits = true
 	tokens, splits := map[string]int64{"a": 1, "b": 1}, 0
 	for at := 0.0; at < 1.9*splitAfter.Seconds(); at += 0.5 {
 		reports := []*wire.Usage{holds("spare")}
