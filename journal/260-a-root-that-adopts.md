@@ -39,6 +39,7 @@ One second of a crawl with 64 parts, each of which has mail for all 1,024 bucket
 
 ## Wrong guesses
 - That a batch can be confirmed once no committed part lacks it. After a split, the root's committed state may still have the sender with all its buckets, so a batch for the new half seemed to be for nobody, and its links were lost. The simulation in `partition/root` found that at seed 46, before any part could split. The model had not, since it confirms by the receivers' cursors alone. The root now also waits until it has committed the sender's commit.
+- That the crawl's running time is the longest of its parts', since each part leaves out its own outages. But an idle part has no outage. While another part had no disk for 12 minutes, its clock used up `max_seconds`, and the crawl finished without some of its pages. Now all clocks stand still while any part is halted or silent.
 - That a part is heard from when it is adopted. While the store was away no part had a commit, and the root moved every 5 s.
 - That a part could send its last report after its borrowers had stopped. That can take longer than the root waits for a silent part, and a suspended crawl then showed 571 of 576 pages.
 - That a part which is released while its crawl is being cancelled stays released. The crawl is still running then, so the ledger placed the part again, ten times a second.
@@ -49,6 +50,7 @@ One second of a crawl with 64 parts, each of which has mail for all 1,024 bucket
 `FAIRSHARE_PARTS=3` and `FAIRSHARE_SPLITS=1` run all of `internal/faulttest` with divided crawls. The tests that call `forWholeSeeds` stay undivided. They are about what a divided crawl does otherwise:
 
 - Its first page under `max_pages` needs a commit of the part and one of the root, so it does not start while the store is away.
+- While the store or the coordinators are away, it fetches on only within each part, since mail waits for commits.
 - Its holders never go on through a restart of the coordinators. They load their heads again, which took 2 s in one run.
-- Its own head has no standby and no frontier, which is where those tests look.
+- Its own head has no standby and no frontier, and its root's worker may only be a borrower. Those tests look at that head and that worker.
 - It gets no holders after a cancel.
