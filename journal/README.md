@@ -254,6 +254,9 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 251 | [Provisional grants and lanes, checked from outside](251-politeness-from-outside.md) |
 | 250 | [Format 13, timed](250-format-13-timed.md) |
 | 260 | [The root of a divided crawl adopts its parts' commits](260-a-root-that-adopts.md) |
+| 265 | [A partition as one part of a divided crawl](265-a-partition-as-a-part.md) |
+| 266 | [The halves of a split narrow one frontier](266-narrowing-a-frontier.md) |
+| 267 | [A crowded bucket takes turns with the rest of the ring](267-a-crowded-bucket-takes-turns.md) |
 | 270 | [A divided crawl has a head for each part, and one record](270-a-head-for-each-part.md) |
 | 271 | [The model of a divided crawl, with garbage and redirects](271-the-model-with-garbage-and-redirects.md) |
 | 272 | [A part for every two workers, and a split when shedding is not enough](272-how-many-parts-and-when-to-split.md) |

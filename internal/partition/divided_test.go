@@ -7,12 +7,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/expiry"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/partition/rendering"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/web/robots"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -25,6 +27,7 @@ type mesh struct {
 	scripts   map[string][]edge   // links that a page's scripts add, once they have all their files
 	files     map[string][]string // those files
 	redirects map[string]int32    // their statuses
+	cookies   map[string]string   // that some of those set, so that they seem to be checks
 	guarded   map[string]bool
 }
 
@@ -33,13 +36,16 @@ const meshDomains, meshPages, meshSignIn, meshDead = 14, 140, "http://sign-in.te
 func meshURL(n int) string { return fmt.Sprintf("http://d%d.test/?p=%d", n%meshDomains, n) }
 
 func newMesh(random *rand.Rand) *mesh {
-	m := &mesh{text: map[string][]edge{}, scripts: map[string][]edge{}, files: map[string][]string{}, redirects: map[string]int32{}, guarded: map[string]bool{}}
+	m := &mesh{text: map[string][]edge{}, scripts: map[string][]edge{}, files: map[string][]string{}, redirects: map[string]int32{}, cookies: map[string]string{}, guarded: map[string]bool{}}
 	page := func(hop crawl.Hop) edge { return edge{meshURL(random.IntN(meshPages)), hop} }
 	file := func(kind string) string {
 		return fmt.Sprintf("http://cdn%d.test/%d.%s", random.IntN(5), random.IntN(12), kind)
 	}
 	redirect := func(from, to string) {
 		m.text[from], m.redirects[from] = []edge{{to, crawl.HopRedirect}}, int32(301+random.IntN(2))
+		if random.IntN(2) == 0 {
+			m.cookies[from] = "route=a; Path=/; Max-Age=60"
+		}
 	}
 	for n := range meshPages {
 		url := meshURL(n)
@@ -80,13 +86,15 @@ func (m *mesh) isTarget(url string) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Keys(m.redirects)), func(from string) bool { return m.text[from][0].to == url })
 }
 
+// redirectIn is bench.redirecting under a crawl's scope.
+func redirectIn(b *bench, terms *Terms, task *wire.Task, status int32, to string, set ...string) *wire.Result {
+	result := search(terms, EntryOf(task), []edge{{to, crawl.HopRedirect}})
+	result.Status, result.Redirect = status, &wire.Redirect{Target: to, Records: []byte("\npage " + task.Url + " redirects\n")}
+	return b.setting(task, result, set...)
+}
+
 // answer returns nil if the host is dead.
 func (m *mesh) answer(b *bench, terms *Terms, task *wire.Task) *wire.Result {
-	redirecting := func(status int32, to string, set ...string) *wire.Result {
-		result := search(terms, EntryOf(task), []edge{{to, crawl.HopRedirect}})
-		result.Status, result.Redirect = status, &wire.Redirect{Target: to, Records: []byte("\npage " + task.Url + " redirects\n")}
-		return b.setting(task, result, set...)
-	}
 	switch where, page, _ := strings.Cut(task.Url, "?back="); {
 	case weburl.Host(task.Url) == meshDead:
 		return nil
@@ -97,13 +105,13 @@ func (m *mesh) answer(b *bench, terms *Terms, task *wire.Task) *wire.Result {
 	case task.Robots && !task.Sitemaps:
 		return &wire.Result{}
 	case m.guarded[task.Url] && cookieOf(task, "seen") == "":
-		return redirecting(302, meshSignIn+"?back="+task.Url)
+		return redirectIn(b, terms, task, 302, meshSignIn+"?back="+task.Url)
 	case where == meshSignIn:
-		return redirecting(302, weburl.Origin(page)+"/welcome?back="+page)
+		return redirectIn(b, terms, task, 302, weburl.Origin(page)+"/welcome?back="+page)
 	case page != "":
-		return redirecting(302, page, "seen=1; Path=/; Max-Age=3600")
+		return redirectIn(b, terms, task, 302, page, "seen=1; Path=/; Max-Age=3600")
 	case m.redirects[task.Url] != 0:
-		return redirecting(m.redirects[task.Url], m.text[task.Url][0].to)
+		return redirectIn(b, terms, task, m.redirects[task.Url], m.text[task.Url][0].to, m.cookies[task.Url])
 	}
 	result := search(terms, EntryOf(task), m.text[task.Url])
 	result.Scripts = uint64(len(m.scripts[task.Url]))
@@ -434,6 +442,75 @@ func TestLinksThatExpireAreFetchedInTimeByAnotherPart(t *testing.T) {
 		d.start()
 		if d.run(nil); late > 0 || d.head.Position.Saved != 1+records*(1+files) {
 			t.Errorf("%d URLs are saved, and %d were asked for too late", d.head.Position.Saved, late)
+		}
+	})
+}
+
+// elsewhereThan returns a host that lies in another part than a URL.
+func (d *dividedBench) elsewhereThan(url string) string {
+	i := slices.IndexFunc(d.parts, func(b *partBench) bool { return b.p.post.Has(url) })
+	hosts := numbered("other%d.test", 100)
+	return hosts[slices.IndexFunc(hosts, func(host string) bool { return !d.parts[i].p.post.Has("http://" + host + "/") })]
+}
+
+func TestAPageThatComesBackThroughAnotherPartIsSavedAsThePage(t *testing.T) {
+	const page = "http://h0.test/report.pdf"
+	for name, c := range map[string]struct {
+		status        int32
+		query, cookie string
+		passes        bool
+	}{
+		"with its address": {302, "?to=http%3A%2F%2Fh0.test%2F", "", true},
+		"for good":         {301, "?to=h0.test", "", true},
+		"with a cookie":    {302, "", "state=1; Path=/", true},
+		"with neither":     {302, "?state=7", "", false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			d := newDividedBench(t, rand.New(rand.NewPCG(1, 1)), 2, func(s *crawl.Spec) { s.Seeds = []string{homePage} })
+			d.start()
+			check := "http://" + d.elsewhereThan(page) + "/" + c.query
+			d.site = func(b *bench, terms *Terms, task *wire.Task) *wire.Result {
+				switch {
+				case task.Url == homePage:
+					return search(terms, EntryOf(task), []edge{{page, crawl.HopLink}})
+				case task.Url == check:
+					return redirectIn(b, terms, task, 302, "http://h0.test/welcome")
+				case task.Url == "http://h0.test/welcome":
+					return redirectIn(b, terms, task, 302, page, "seen=1; Path=/; Max-Age=60")
+				case task.Url == page && cookieOf(task, "seen") == "":
+					return redirectIn(b, terms, task, c.status, check, c.cookie)
+				}
+				return &wire.Result{Status: 200}
+			}
+			d.run(nil)
+			var breach error
+			if archived := d.archived(); archived[page] != 1 || len(archived) != 2 {
+				breach = fmt.Errorf("%s: it has saved %v", name, archived)
+			}
+			if warned := d.warnings()[string(crawl.WarnRedirectLoop)] > 0; warned != (breach != nil) || c.passes && breach != nil {
+				t.Errorf("%v, and warns %v", breach, d.warnings())
+			} else if !c.passes {
+				knownbug.Shows(t, "2521", breach)
+			}
+		})
+	}
+}
+
+func TestATargetInAnotherPartIsAskedForOnceIfNothingLeadsBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDividedBench(t, rand.New(rand.NewPCG(1, 1)), 2, func(s *crawl.Spec) { s.Seeds = []string{homePage} })
+		d.start()
+		target, requests := "http://"+d.elsewhereThan(homePage)+"/get?ticket=7", 0
+		d.site = func(b *bench, terms *Terms, task *wire.Task) *wire.Result {
+			if task.Url == homePage {
+				return redirectIn(b, terms, task, 302, target)
+			} else if task.Url == target {
+				requests++
+			}
+			return &wire.Result{Status: 200}
+		}
+		if d.run(nil); requests != 1 || d.archived()[target] != 1 {
+			t.Errorf("after %d requests it has saved %v", requests, d.archived())
 		}
 	})
 }

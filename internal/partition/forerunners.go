@@ -5,6 +5,7 @@ package partition
 // new cookies, the page is asked for again. Otherwise the redirect is saved, and its target goes into the mail.
 
 import (
+	"strings"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -18,17 +19,15 @@ const (
 	maxForerun = 2048
 )
 
-// needsForerunner reports whether a target of another partition is worth a request that is not saved. Files are not, unless a cookie
-// has been set on the way: they are large, and their addresses may serve only once.
+// needsForerunner reports whether a redirect to another partition shows how its visitor might find the way back: by a cookie, or by
+// its own domain in the target's query. Any other target is asked for only once, since its address may serve only once. If such a chain
+// comes back after all, the crawl warns.
 func (p *chains) needsForerunner(t *task, r *heldRedirect, link crawl.Link) bool {
-	switch {
-	case r.unlikely, p.redirects.forerun[r.awaits]:
-		return false
-	case link.Unchecked && !t.item.IsSeed() && !p.spec.Scope.Embeds: // The crawl may not be allowed there.
+	if p.redirects.forerun[r.awaits] || link.Unchecked && !t.item.IsSeed() && !p.spec.Scope.Embeds { // The crawl may not be allowed there.
 		return false
 	}
-	isPage := !t.item.IsEmbed() && !crawl.IsNamedLikeAFile(link.URL) && !crawl.IsNamedLikeAFile(t.item.URL)
-	return isPage || len(chainOf(crawl.Entry{Details: link.Details}).Cookies) > 0
+	_, query, _ := strings.Cut(string(link.URL), "?")
+	return len(chainOf(crawl.Entry{Details: link.Details}).Cookies) > 0 || strings.Contains(query, crawl.RegisteredDomain(t.host.name))
 }
 
 // noteForerun takes a redirect that is being saved. Other redirects to its target need no forerunners of their own.

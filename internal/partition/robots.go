@@ -211,9 +211,17 @@ func (p *permits) lookupAnswered(now time.Time, t *task, result *wire.Result) {
 		return
 	}
 	p.triage.robotsServed(now, l)
-	if !l.isForerunner {
-		p.followSitemaps(t, result)
+	page := l.page
+	if l.isForerunner { // The crawl wants no more of the site than of an embed's. A better way has the file read again.
+		page = page.AtRank(page.RankOf(crawl.HopEmbed))
 	}
+	if len(result.Links) > 0 {
+		from := page
+		from.URL = t.item.URL
+		p.intake.addLinks(from, result.Links)
+	}
+	p.frontier.NoteFetched(page, l.origin+robotsPath)
+	p.rereads.Saved(crawl.Entry{URL: l.origin + robotsPath}, result.Task, p.intake.leftOut(page, result.Skips))
 	e := &robotstxt.Entry{Origin: l.origin, Rules: rules, Expires: now.Add(robotsLifetime), Why: crawl.FailRobots}
 	e.ForEmbeds = !l.wantsSitemaps() && result.Status < http.StatusMultipleChoices
 	if p.speaksForOthers(l, result.Status) {
@@ -221,18 +229,6 @@ func (p *permits) lookupAnswered(now time.Time, t *task, result *wire.Result) {
 	}
 	p.finishLookup(now, t, e)
 	p.robots.Log(e)
-}
-
-// followSitemaps takes the links of a robots.txt, as those of the page for whose sake it was read.
-func (p *permits) followSitemaps(t *task, result *wire.Result) {
-	l := t.lookup
-	if len(result.Links) > 0 {
-		from := l.page
-		from.URL = t.item.URL
-		p.intake.addLinks(from, result.Links)
-	}
-	p.frontier.NoteFetched(l.page, l.origin+robotsPath)
-	p.rereads.Saved(crawl.Entry{URL: l.origin + robotsPath}, result.Task, p.intake.leftOut(l.page, result.Skips))
 }
 
 // abandonLookup ends a lookup that could not reach the file. The rules that were

@@ -56,6 +56,11 @@
 //
 // Such a link is admitted after later ones. That changes which of its ways a URL is fetched by, and not what the crawl fetches.
 //
+// # Divided
+//
+// The frontier of a part of a divided crawl has only some registered domains, and sends other links to the other parts: see post.go.
+// When a part is split, each half narrows a copy of the frontier: see narrow.go.
+//
 // # Commits
 //
 // A checkpoint lists the trees' tables, most of them by their shelves (shelf.go), and holds only the young
