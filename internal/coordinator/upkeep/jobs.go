@@ -23,6 +23,9 @@ import (
 
 const (
 	planInterval = 500 * time.Millisecond
+	// Most running crawls are many minutes from their next file. So a survey of all looks at only rootsPerSecond, but comes
+	// at least every maxSurveyInterval. The plans between two surveys look at the crawls that have stopped or are busy.
+	rootsPerSecond, maxSurveyInterval = 2000, 10 * time.Second
 	// sealSpans bounds the list of spans that each checkpoint repeats, and the
 	// store requests that a download costs.
 	sealSpans = 2000
@@ -46,6 +49,10 @@ const (
 // files only in order, and the crawl's next jobs begin when all these have ended.
 type jobs struct {
 	cfg Config
+
+	// These belong to plan.
+	nextSurvey time.Time
+	busy       map[string]bool // the crawls that have had a job since the last survey, or may soon
 
 	mu      sync.Mutex
 	crawls  map[task]*backlog
@@ -81,7 +88,7 @@ type backlog struct {
 	merge             []*wire.SealedFile // what is to be merged, if that is its task
 	unsealedSince     time.Time          // when this term first saw what is unsealed now
 	earlyAge          time.Duration      // scattered, so that crawls which start together are not sealed together
-	dueSince          time.Time
+	seen, dueSince    time.Time
 	running           int       // jobs
 	failure, failedAt string    // the first among those, and its lease
 	notBefore         time.Time // no plan that began before this may give it a job
@@ -95,7 +102,7 @@ type backlog struct {
 }
 
 func newJobs(cfg Config) *jobs {
-	return &jobs{cfg: cfg, crawls: map[task]*backlog{}, running: map[runner]*backlog{}, failed: map[string]time.Time{}}
+	return &jobs{cfg: cfg, busy: map[string]bool{}, crawls: map[task]*backlog{}, running: map[runner]*backlog{}, failed: map[string]time.Time{}}
 }
 
 func (j *jobs) failedLately(crawl string) bool {
@@ -107,15 +114,33 @@ func (j *jobs) failedLately(crawl string) bool {
 // plan looks at the ledger, gives out jobs, and drops the logs that nothing needs any more.
 func (j *jobs) plan(ctx context.Context) error {
 	began := time.Now()
-	roots, err := ledger.Read(ctx, j.cfg.Ledger, ledger.Latest, func(s *rules.State) ([]ledger.Root, error) { return s.Storage.Roots(), nil })
+	isSurvey := !began.Before(j.nextSurvey)
+	roots, err := ledger.Read(ctx, j.cfg.Ledger, ledger.Latest, func(s *rules.State) ([]ledger.Root, error) {
+		if isSurvey {
+			return s.Storage.Roots(), nil
+		}
+		return s.Storage.SomeRoots(j.busy), nil
+	})
 	if err != nil {
 		return err
+	}
+	if isSurvey {
+		j.nextSurvey = began.Add(min(time.Duration(len(roots))*time.Second/rootsPerSecond, maxSurveyInterval))
+		clear(j.busy)
+		defer j.forgetUnseen(began)
 	}
 	// Nobody would delete the files of a crawl that a restore has lost.
 	roots = slices.DeleteFunc(roots, func(root ledger.Root) bool { return !root.BackedUp })
 	leases, _ := ledger.View2(j.cfg.Ledger, (*rules.Workers).Leases)
 	j.releaseLost(leases)
 	return j.cfg.Term.DropLogs(ctx, j.review(began, roots))
+}
+
+// forgetUnseen drops the backlogs that the survey of a time has not come across.
+func (j *jobs) forgetUnseen(survey time.Time) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	maps.DeleteFunc(j.crawls, func(_ task, c *backlog) bool { return c.seen.Before(survey) })
 }
 
 // releaseLost ends the jobs of workers that have gone or are barred. The latter have no crawls, and so would get every job.
@@ -143,17 +168,21 @@ func (j *jobs) releaseLost(leases []*wire.LeaseRecord) {
 func (j *jobs) review(now time.Time, roots []ledger.Root) (done []string) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	crawls := make(map[task]*backlog, len(roots))
 	j.due = nil
 	consider := func(root ledger.Root, merge []*wire.SealedFile) {
 		key := task{root.Crawl, merge != nil}
 		c := j.crawls[key]
 		if c == nil {
 			c = new(backlog)
+			j.crawls[key] = c
 		}
-		crawls[key], c.merge = c, merge
+		c.merge, c.seen = merge, now
 		c.observe(now, root)
-		if c.running > 0 || !now.After(c.notBefore) || !c.needsJob(now, j.cfg.Policy) && len(c.Head.Gaps) == 0 {
+		wanted := c.needsJob(now, j.cfg.Policy) || len(c.Head.Gaps) > 0
+		if wanted || c.running > 0 || c.unsealed() >= j.cfg.SealBytes/earlyFraction {
+			j.busy[root.Crawl] = true
+		}
+		if c.running > 0 || !now.After(c.notBefore) || !wanted {
 			c.dueSince = time.Time{}
 			return
 		}
@@ -177,7 +206,6 @@ func (j *jobs) review(now time.Time, roots []ledger.Root) (done []string) {
 			done = append(done, root.Crawl)
 		}
 	}
-	j.crawls = crawls
 	maps.DeleteFunc(j.failed, func(_ string, at time.Time) bool { return now.Sub(at) > failureMemory })
 
 	slices.SortFunc(j.due, func(a, b *backlog) int { return a.dueSince.Compare(b.dueSince) })

@@ -21,6 +21,7 @@ type Crawls struct {
 	parts  map[string]*crawlState // of divided crawls, by partition: see parts.go
 	lists  sortedSets[listKey]    // of crawl ids
 	logged map[string]*crawlState // crawls whose head names a log, or that have parts
+	halted map[string]*crawlState // those of them that are not running
 	news   News
 
 	// What it needs.
@@ -46,7 +47,7 @@ func (s *Crawls) init(all *State) {
 		byID:   map[string]*crawlState{},
 		parts:  map[string]*crawlState{},
 		lists:  sortedSets[listKey]{},
-		logged: map[string]*crawlState{},
+		logged: map[string]*crawlState{}, halted: map[string]*crawlState{},
 
 		backup: all.Backup, footprints: all.footprints, keys: all.keys, requests: all.Requests, accounts: all.Accounts,
 		catalog: all.Catalog, checks: all.Checks, collections: all.Collections, queue: all.Queue, schedules: all.Schedules,
@@ -122,6 +123,7 @@ func (s *Crawls) setRecord(c *crawlState, record *wire.CrawlRecord, spec crawl.S
 		s.queue.noteServed(record.Round)
 	}
 	s.queue.wakeIfWaiting()
+	s.indexLog(c)
 	for _, p := range c.partitions() {
 		if c.state() != crawl.Running && c.state() != crawl.Finished { // whose last head may follow
 			p.recovery = nil
@@ -173,11 +175,7 @@ func (s *Crawls) setHead(c *crawlState, head *wire.Head) {
 	} else if head == nil {
 		s.forgetPart(c)
 	}
-	if whole := c.whole(); whole.hasLog() || len(whole.parts) > 0 {
-		s.logged[whole.id] = whole
-	} else {
-		delete(s.logged, whole.id)
-	}
+	s.indexLog(c.whole())
 	sameHolding := old != nil && head != nil && old.Holder == head.Holder && old.Token == head.Token
 	if sameHolding && isGiant(old) == isGiant(head) {
 		return // an ordinary commit
@@ -375,6 +373,15 @@ type crawlState struct {
 }
 
 func (c *crawlState) state() crawl.State { return crawl.State(c.record.GetState()) }
+
+func (s *Crawls) indexLog(c *crawlState) {
+	delete(s.halted, c.id)
+	if !c.hasLog() && len(c.parts) == 0 {
+		delete(s.logged, c.id)
+	} else if s.logged[c.id] = c; c.state() != crawl.Running {
+		s.halted[c.id] = c
+	}
+}
 
 func (c *crawlState) hasLog() bool { return len(c.head.GetPosition().GetLog()) > 0 }
 

@@ -158,10 +158,27 @@ type Root struct {
 // Roots returns every root.
 func (s *Storage) Roots() []Root {
 	roots := make([]Root, 0, len(s.crawls.logged))
-	for id, c := range s.crawls.logged {
-		roots = append(roots, Root{id, c.state(), c.head, c.record, s.files[id], s.generations.GetFloor(), c.partHeads(), s.crawls.backup.hasCrawl(id)})
+	for _, c := range s.crawls.logged {
+		roots = append(roots, s.root(c))
 	}
 	return roots
+}
+
+// SomeRoots returns the roots that are not running, and those of some crawls that are.
+func (s *Storage) SomeRoots(running map[string]bool) (roots []Root) {
+	for _, c := range s.crawls.halted {
+		roots = append(roots, s.root(c))
+	}
+	for id := range running {
+		if c := s.crawls.logged[id]; c != nil && s.crawls.halted[id] == nil {
+			roots = append(roots, s.root(c))
+		}
+	}
+	return roots
+}
+
+func (s *Storage) root(c *crawlState) Root {
+	return Root{c.id, c.state(), c.head, c.record, s.files[c.id], s.generations.GetFloor(), c.partHeads(), s.crawls.backup.hasCrawl(c.id)}
 }
 
 // DropLog lets go of a crawl's log and frontier, if it has ended, and is wholly sealed and counted, and its collection's backlog has it.

@@ -103,7 +103,7 @@ type DueBacklog struct {
 // A cancelled crawl waits until its links are counted, unless it has been deleted.
 func (s *Collections) DueBacklogs() (due []DueBacklog) {
 	var ended []*crawlState
-	for id, c := range s.crawls.logged {
+	for id, c := range s.crawls.halted {
 		if s.awaitsBacklog(id) && (c.head.Holder == "" && !c.wantsHolder() || s.catalog.IsKept(id)) {
 			ended = append(ended, c)
 		}
@@ -138,7 +138,7 @@ func (s *Collections) LocateBacklog(id string) (*wire.CollectionManifest, error)
 	record, signedIn := s.byID[reader.record.Collection], s.isSignedIn(reader)
 	b := backlogOf(record, signedIn)
 	m := &wire.CollectionManifest{Backlog: b.GetList(), BacklogMark: markOf(record, b), Claims: b.GetClaims(), Leavers: b.GetLeavers()}
-	for id, c := range s.crawls.logged {
+	for id, c := range s.crawls.halted {
 		if s.hasBacklog(c) && c.record.Collection == record.Id && c.state().Ended() && s.isSignedIn(c) == signedIn {
 			if shown := s.crawls.backedUpHead(c); shown == nil || shown.BacklogMark == "" { // Workers are shown only backed-up heads.
 				m.BacklogDue = append(m.BacklogDue, id)
