@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/gate"
+	"github.com/harborlight/fairshare/internal/share"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -25,6 +26,7 @@ type manyWorker struct {
 	nodes          []string
 	node           atomic.Int64
 	agent          *gate.Agent
+	digest         share.Digest
 	news, answered wait.Signal
 
 	mu     sync.Mutex
@@ -127,14 +129,16 @@ func (w *manyWorker) report() {
 	}
 	for _, g := range w.grants {
 		if c := w.held[g.Crawl]; c != nil {
-			usage.Flows = append(usage.Flows, &wire.FlowUsage{Crawl: g.Crawl, Busy: min(g.Slots, float64(c.latency)/float64(c.latency+c.delay)), Earned: g.Slots, Granted: g.Slots})
+			usage.Flows = append(usage.Flows, &wire.FlowUsage{Crawl: g.Crawl, Busy: min(g.Slots, float64(c.latency)/float64(c.latency+c.delay)), Earned: g.Slots, Granted: g.Slots, Held: true})
 		}
 	}
 	w.mu.Unlock()
 	ctx, cancel := context.WithTimeout(w.ctx, time.Second)
 	defer cancel()
 	began := time.Now()
+	w.digest.Shorten(usage)
 	grants, err := leader.Report(ctx, usage)
+	w.digest.Restore(usage, grants)
 	if w.record("report", began, err == nil); err == nil {
 		w.mu.Lock()
 		defer w.mu.Unlock()

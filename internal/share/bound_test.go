@@ -12,10 +12,10 @@ import (
 
 // anyMix draws a cluster of any size of worker, and crawls of any kind on it. Small ones keep
 // arriving, and the leader is replaced once.
-func anyMix(seed uint64) *sim {
+func anyMix(seed uint64, crowd bool) *sim {
 	draw := newSim(simConfig{seed: seed})
 	slots := int(draw.logBetween(2, 300))
-	s := newSim(simConfig{seed: seed, workers: min(12, 2+int(draw.logBetween(20, 300))/slots), slots: slots, exact: seed%4 == 0})
+	s := newSim(simConfig{seed: seed, workers: min(12, 2+int(draw.logBetween(20, 300))/slots), slots: slots, exact: seed%4 == 0, crowd: crowd})
 	total, slowest := float64(len(s.workers)*slots), s.logBetween(1, 30)
 	s.add(giant(int(s.logBetween(1, 1001)), s.logBetween(0.1, slowest)))
 	for range 3 + int(total*s.logBetween(0.05, 0.5)) {
@@ -31,24 +31,32 @@ func anyMix(seed uint64) *sim {
 // simulated workers panic above their ceilings.
 func TestSharesKeepTheBoundOnRandomMixes(t *testing.T) {
 	long.AndWithRace(t)
-	const from = 40
 	mixes, _ := strconv.Atoi(os.Getenv("FAIRSHARE_MIXES"))
 	for seed := range uint64(cmp.Or(mixes, 12)) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			s := anyMix(seed)
-			busy := min(1, s.judge(t, from).busy)
-			if busy < 0.97 {
-				t.Errorf("%.3f of the usable slots were busy", busy)
-			}
-			for _, c := range s.crawls {
-				c.mustKeepTheBound(t, from, 30, busy)
-				c.mustKeepTheBound(t, from, 300, busy)
-			}
-			if mean := s.fullestWorker(300); mean > 1.02+0.2/float64(s.slots) {
-				t.Errorf("a worker of %d slots had %.3f times as many requests open for five minutes", s.slots, mean)
+			anyMix(seed, false).mustKeepTheBound(t)
+			if s := anyMix(seed, true); s.named == 0 {
+				t.Log("no crawl was ever steady")
+			} else {
+				s.mustKeepTheBound(t)
 			}
 		})
+	}
+}
+
+func (s *sim) mustKeepTheBound(t *testing.T) {
+	const from = 40
+	busy := min(1, s.judge(t, from).busy)
+	if busy < 0.97 {
+		t.Errorf("%.3f of the usable slots were busy", busy)
+	}
+	for _, c := range s.crawls {
+		c.mustKeepTheBound(t, from, 30, busy)
+		c.mustKeepTheBound(t, from, 300, busy)
+	}
+	if mean := s.fullestWorker(300); mean > 1.02+0.2/float64(s.slots) {
+		t.Errorf("a worker of %d slots had %.3f times as many requests open for five minutes", s.slots, mean)
 	}
 }
 

@@ -141,6 +141,7 @@ func withhold(workers []*worker, wait, idle, step float64) {
 	var slots, offered, used float64
 	for _, w := range workers {
 		slots, offered = slots+w.slots(), offered+(1-w.withheld)*w.slots()
+		used += w.usage.SteadyBusy
 		for _, u := range w.usage.Flows {
 			used += u.Busy
 		}

@@ -35,12 +35,13 @@ func wholeOf(partition string) string {
 // Standings describes each crawl that a worker has reported, as of the last plan. A divided
 // crawl has the sums over its parts, and is held back by whatever holds back the one with the most demand.
 func (p *Planner) Standings() map[string]Standing {
-	all, most := make(map[string]Standing, len(p.accounts)), map[string]float64{}
-	for _, a := range p.accounts {
-		s, held := p.Standing(a.demand.Crawl)
-		if !held {
+	all, most := make(map[string]Standing, len(p.all)), map[string]float64{}
+	for _, a := range p.all {
+		if a.holder == nil {
 			continue
-		} else if a.whole == "" {
+		}
+		s := a.standing()
+		if a.whole == "" {
 			all[a.demand.Crawl] = s
 			continue
 		}

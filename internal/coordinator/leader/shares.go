@@ -114,7 +114,7 @@ func (s *shares) standings() *rpc.StandingsReply {
 
 func summarize(usage *wire.Usage) *rpc.WorkerStanding {
 	s := &rpc.WorkerStanding{
-		CpuLoad: usage.GetCpuLoad(), MemoryLoad: usage.GetMemoryLoad(), StoreFailingMs: usage.GetStoreFailingMs(), WebFailingMs: usage.GetWebFailingMs(),
+		InUse: usage.GetSteadyBusy(), CpuLoad: usage.GetCpuLoad(), MemoryLoad: usage.GetMemoryLoad(), StoreFailingMs: usage.GetStoreFailingMs(), WebFailingMs: usage.GetWebFailingMs(),
 	}
 	for _, flow := range usage.GetFlows() {
 		s.InUse += flow.Busy

@@ -104,13 +104,16 @@ func askLeader[Request, Reply any](l *leader, t *term, m method[rpc.LeaderClient
 }
 
 // Report sends the leader the worker's demand and use. It returns the grants, or nil if the current leader did not answer.
+// Only one goroutine may call it.
 func (s *Session) Report(usage *wire.Usage) *wire.Grants {
 	usage.Lease = s.lease
 	t := s.leader.term()
+	s.digest.Shorten(usage)
 	grants, err := askLeader(s.leader, t, rpc.LeaderClient.Report, usage)
 	if err != nil || grants.Epoch < t.epoch {
-		return nil
+		grants = nil
 	}
+	s.digest.Restore(usage, grants)
 	return grants
 }
 

@@ -27,6 +27,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/gate"
+	"github.com/harborlight/fairshare/internal/share"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
@@ -62,6 +63,7 @@ type Session struct {
 	leader  *leader
 	gate    *gateLink
 	lending declaration
+	digest  share.Digest
 
 	joined   chan struct{} // closed by the first renewal
 	renewNow wait.Signal
