@@ -5,10 +5,11 @@ import (
 	"slices"
 
 	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/timing"
 )
 
-// A steady crawl is described once it has used more than its demand, by steadyExcess slots in one report or as much in several.
-const steadyExcess = 2
+// A steady crawl is described once it has used more than its demand, by one request and steadyExcess slot-seconds.
+const steadyExcess = 1
 
 // A Digest keeps a worker's steady crawls out of its reports, and their grants in the answers: see steady.go. Its zero value is ready.
 type Digest struct {
@@ -37,7 +38,7 @@ func (d *Digest) Shorten(usage *wire.Usage) {
 	usage.Demands = slices.DeleteFunc(usage.Demands, func(demand *wire.Demand) bool {
 		if c, u := d.crawls[demand.Crawl], flows[demand.Crawl]; c != nil && u != nil {
 			c.reports, c.busy = c.reports+1, c.busy+u.Busy
-			if c.steady && isAlike(c.demand, demand) && c.busy <= float64(c.reports)*demand.Slots+steadyExcess {
+			if c.steady && isAlike(c.demand, demand) && (c.busy-float64(c.reports)*demand.Slots)*timing.RenewEvery.Seconds() <= demand.LatencyS+steadyExcess {
 				usage.Steady, usage.SteadyBusy = append(usage.Steady, demand.Crawl), usage.SteadyBusy+u.Busy
 				crawls[demand.Crawl], c.named, c.steady = c, true, false
 				return true
