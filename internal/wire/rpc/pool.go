@@ -24,7 +24,7 @@ type Pool struct {
 }
 
 type pooled struct {
-	conn  *grpc.ClientConn
+	conn  *lines
 	calls int  // in flight
 	used  bool // since the last sweep
 }
@@ -77,11 +77,11 @@ func (p *Pool) acquire(address string) (*pooled, error) {
 	}
 	c, ok := p.conns[address]
 	if !ok {
-		conn, err := p.security.Dial(address)
+		conn, err := p.security.dial(address)
 		if err != nil {
 			return nil, status.Errorf(codes.Unavailable, "dial %s: %v", address, err)
 		}
-		c = &pooled{conn: conn}
+		c = &pooled{conn: newLines(conn)}
 		p.conns[address] = c
 	}
 	c.calls++

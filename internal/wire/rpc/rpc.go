@@ -1,4 +1,4 @@
-// Package rpc carries the calls between nodes: unary gRPC under mutual TLS.
+// Package rpc carries the calls between nodes: gRPC under mutual TLS, on streams that stay open (lines.go).
 //
 // There is nothing to set up. Every node derives the same key from the workers'
 // token, and talks only to peers that prove they have it. That token comes from the
@@ -10,7 +10,6 @@
 package rpc
 
 import (
-	"context"
 	"fmt"
 	"log/slog"
 	"math"
@@ -47,9 +46,6 @@ const (
 	// A fixed window spares the pings with which gRPC would estimate one. It
 	// reserves no memory.
 	windowBytes = 4 << 20
-
-	// So many goroutines are kept for handlers, since a new one must grow its stack. When all are busy, gRPC starts more.
-	streamWorkers = 8
 )
 
 // Network gives connections to other nodes. A connection is cheap to ask for,
@@ -73,33 +69,25 @@ func (s *Security) NewServer() *Server {
 		grpc.StaticConnWindowSize(windowBytes),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: pingAfter, Timeout: pingTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: pingAfter / 2, PermitWithoutStream: true}),
-		grpc.NumStreamWorkers(streamWorkers),
-		grpc.UnaryInterceptor(containPanic),
-		grpc.StreamInterceptor(containStreamsPanic),
+		grpc.ForceServerCodecV2(newLineCodec()),
+		grpc.StreamInterceptor(containPanic),
 	)
 	return &Server{server, strangers}
 }
 
-func containStreamsPanic(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	_, err := containPanic(stream.Context(), nil, &grpc.UnaryServerInfo{FullMethod: info.FullMethod}, func(context.Context, any) (any, error) {
-		return nil, handler(server, stream)
-	})
-	return err
-}
-
-func containPanic(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (reply any, err error) {
+func containPanic(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			slog.Error("handler panicked", "method", info.FullMethod, "panic", cause, "stack", string(debug.Stack()))
 			err = status.Errorf(codes.Internal, "%s panicked: %v", info.FullMethod, cause)
 		}
 	}()
-	return handler(ctx, request)
+	return handler(server, stream)
 }
 
-// Dial returns a connection to a node, without waiting for it. While the node
+// dial returns a connection to a node, without waiting for it. While the node
 // refuses connections, calls fail at once with codes.Unavailable.
-func (s *Security) Dial(address string) (*grpc.ClientConn, error) {
+func (s *Security) dial(address string) (*grpc.ClientConn, error) {
 	// Passthrough resolves the name at each attempt. gRPC's own resolver would
 	// keep a moved node's old address for 30 s.
 	return grpc.NewClient("passthrough:///"+address,

@@ -114,7 +114,7 @@ func TestAServerAdmitsOnlyThoseWhoKnowTheSecret(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if got := ask(t, conn, ""); got != test.want {
+		if got := ask(t, newLines(conn), ""); got != test.want {
 			t.Errorf("with %s: %v, want %v", name, got, test.want)
 		}
 		conn.Close()
@@ -284,8 +284,8 @@ func BenchmarkConnection(b *testing.B) {
 	n, pool := newPair(b)
 	before := held()
 	for b.Loop() {
-		conn, err := pool.security.Dial(n.address)
-		if err != nil || ask(b, conn, "") != codes.OK {
+		conn, err := pool.security.dial(n.address)
+		if err != nil || ask(b, newLines(conn), "") != codes.OK {
 			b.Fatal("no connection", err)
 		}
 		b.Cleanup(func() { conn.Close() })
