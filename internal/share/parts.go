@@ -6,6 +6,9 @@ package share
 // same level, and until then hold together just what one account of the whole weight would.
 
 import (
+	"iter"
+	"maps"
+
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -34,23 +37,23 @@ func wholeOf(partition string) string {
 
 // Standings describes each crawl that a worker has reported, as of the last plan. A divided
 // crawl has the sums over its parts, and is held back by whatever holds back the one with the most demand.
-func (p *Planner) Standings() map[string]Standing {
-	all, most := make(map[string]Standing, len(p.all)), map[string]float64{}
-	for _, a := range p.all {
-		if a.holder == nil {
-			continue
+// If a crawl comes twice, as it is being split, the later counts.
+func (p *Planner) Standings() iter.Seq2[string, Standing] {
+	return func(yield func(string, Standing) bool) {
+		sums, most := map[string]Standing{}, map[string]float64{}
+		for _, a := range p.all {
+			if a.holder != nil && a.whole == "" && !yield(a.demand.Crawl, a.standing()) {
+				return
+			} else if a.holder == nil || a.whole == "" {
+				continue
+			}
+			s, sum := a.standing(), sums[a.whole]
+			if sum.Limit == "" || s.Demand > most[a.whole] {
+				sum.Limit, sum.WaitingFor, most[a.whole] = s.Limit, s.WaitingFor, s.Demand
+			}
+			sum.Demand, sum.Share, sum.InUse = sum.Demand+s.Demand, sum.Share+s.Share, sum.InUse+s.InUse
+			sums[a.whole] = sum
 		}
-		s := a.standing()
-		if a.whole == "" {
-			all[a.demand.Crawl] = s
-			continue
-		}
-		sum := all[a.whole]
-		if sum.Limit == "" || s.Demand > most[a.whole] {
-			sum.Limit, sum.WaitingFor, most[a.whole] = s.Limit, s.WaitingFor, s.Demand
-		}
-		sum.Demand, sum.Share, sum.InUse = sum.Demand+s.Demand, sum.Share+s.Share, sum.InUse+s.InUse
-		all[a.whole] = sum
+		maps.All(sums)(yield)
 	}
-	return all
 }

@@ -1,6 +1,7 @@
 package share
 
 import (
+	"maps"
 	"math/rand/v2"
 	"testing"
 
@@ -26,7 +27,7 @@ func TestADividedCrawlHasTheShareOfAWholeOne(t *testing.T) {
 		whole, divided := plannerOf(50, "a", "b"), plannerOf(50, "a", "b")
 		round(whole, 0, holds("a", others...), holds("b", owned(wants("giant", weight, demand))))
 		round(divided, 0, holds("a", others...), holds("b", parts...))
-		got, want := divided.Standings(), whole.Standings()
+		got, want := maps.Collect(divided.Standings()), maps.Collect(whole.Standings())
 		for id, w := range want {
 			if g := got[id]; len(got) != len(want) || g.Demand != w.Demand || g.Share-w.Share > 0.01 || w.Share-g.Share > 0.01 {
 				t.Fatalf("seed %d: %s has %+v, and %+v if nothing is divided", seed, id, g, w)

@@ -2,6 +2,7 @@ package share
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"testing"
 
@@ -68,7 +69,7 @@ func (c *throng) rounds(n int) {
 
 func (c *throng) mustHave(crawl string, slots float64) {
 	c.Helper()
-	if got, standing := c.grants[crawl].GetSlots(), c.planner.Standings()[crawl]; math.Abs(got-slots) > 0.1*slots || !about(standing.Share, slots) {
+	if got, standing := c.grants[crawl].GetSlots(), maps.Collect(c.planner.Standings())[crawl]; math.Abs(got-slots) > 0.1*slots || !about(standing.Share, slots) {
 		c.Errorf("at %v s, crawl %s has %.2f slots and a share of %.2f, want %.2f", c.now, crawl, got, standing.Share, slots)
 	}
 }
@@ -112,7 +113,7 @@ func TestAChangeReachesSteadyCrawlsAtOnce(t *testing.T) {
 func TestASteadyCrawlIsDescribedWhenItsReasonOrItsUseChanges(t *testing.T) {
 	c := newThrong(t, 100)
 	c.demands[0].Limit, c.busy["1"] = "host", 4
-	if c.rounds(1); len(c.report.Demands) != 3 || c.planner.Standings()["0"].Limit != "host" || c.planner.Standings()["1"].InUse < 1 {
+	if c.rounds(1); len(c.report.Demands) != 3 || maps.Collect(c.planner.Standings())["0"].Limit != "host" || maps.Collect(c.planner.Standings())["1"].InUse < 1 {
 		t.Errorf("the report described %v", c.report.Demands)
 	}
 }

@@ -97,7 +97,7 @@ func (s *shares) storeIsFull() bool {
 func (s *shares) standings() *rpc.StandingsReply {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	reply := &rpc.StandingsReply{Crawls: map[string]*rpc.Standing{}, Loads: make(map[string]float64, len(s.workers)), StoreFull: map[string]bool{}}
+	reply := &rpc.StandingsReply{Loads: make(map[string]float64, len(s.workers)), StoreFull: map[string]bool{}}
 	s.starts = slices.DeleteFunc(s.starts, func(start *rpc.Start) bool { return time.Since(time.Unix(0, start.At)) > monitor.StartsLife })
 	reply.Starts, reply.Workers = slices.Clone(s.starts), make(map[string]*rpc.WorkerStanding, len(s.workers))
 	for lease, w := range s.workers {
@@ -107,7 +107,7 @@ func (s *shares) standings() *rpc.StandingsReply {
 		}
 	}
 	for id, st := range s.planner.Standings() {
-		reply.Crawls[id] = &rpc.Standing{Demand: st.Demand, Share: st.Share, InUse: st.InUse, Limit: string(st.Limit), WaitingFor: st.WaitingFor}
+		reply.Crawls = append(reply.Crawls, &rpc.Standing{Crawl: id, Demand: st.Demand, Share: st.Share, InUse: st.InUse, Limit: string(st.Limit), WaitingFor: st.WaitingFor})
 	}
 	return reply
 }

@@ -82,7 +82,7 @@ func (o *Observer) shareMetrics(emit emitter) {
 	if o.leads() {
 		leads = 1
 	}
-	for _, standing := range o.standings.Load().GetCrawls() {
+	for _, standing := range *o.byCrawl.Load() {
 		demand, share, inUse = demand+standing.Demand, share+standing.Share, inUse+standing.InUse
 		limited[cmp.Or(standing.Limit, "nothing")]++
 	}

@@ -24,8 +24,9 @@ type Observer struct {
 	Monitor
 	ledger    *ledger.Ledger
 	leads     func() bool
-	standings atomic.Pointer[rpc.StandingsReply] // nil while there is no leader to believe
-	started   map[string]time.Time               // crawls whose start has lately been counted
+	standings atomic.Pointer[rpc.StandingsReply]       // nil while there is no leader to believe
+	byCrawl   atomic.Pointer[map[string]*rpc.Standing] // of those
+	started   map[string]time.Time                     // crawls whose start has lately been counted
 
 	saved, failed, bytes, takeovers, regressions prometheus.Counter
 	startSeconds, recoverySeconds                prometheus.Histogram
@@ -39,7 +40,7 @@ func NewObserver(l *ledger.Ledger, leads func() bool) *Observer {
 	histogram := func(name, help string, buckets ...float64) prometheus.Histogram {
 		return prometheus.NewHistogram(prometheus.HistogramOpts{Name: "fairshare_" + name, Help: help, Buckets: buckets})
 	}
-	return &Observer{
+	o := &Observer{
 		ledger: l, leads: leads, started: map[string]time.Time{},
 		saved:       counter("pages_saved_total", "Pages committed in the whole cluster."),
 		failed:      counter("urls_failed_total", "URLs given up in the whole cluster."),
@@ -51,10 +52,17 @@ func NewObserver(l *ledger.Ledger, leads func() bool) *Observer {
 		recoverySeconds: histogram("recovery_seconds", "From a lost worker's last sign of life to a crawl's next saved page.",
 			3, 4, 5, 6, 8, 10, 15, 30, 60, 300),
 	}
+	o.byCrawl.Store(new(map[string]*rpc.Standing))
+	return o
 }
 
 // Observe takes the standings that are believed now, or nil. One goroutine calls it, about once a second.
 func (o *Observer) Observe(now time.Time, standings *rpc.StandingsReply) {
+	byCrawl := make(map[string]*rpc.Standing, len(standings.GetCrawls()))
+	for _, s := range standings.GetCrawls() {
+		byCrawl[s.Crawl] = s
+	}
+	o.byCrawl.Store(&byCrawl)
 	o.standings.Store(standings)
 	news := o.ledger.TakeNews()
 	o.saved.Add(float64(news.Saved))
@@ -72,7 +80,7 @@ func (o *Observer) Observe(now time.Time, standings *rpc.StandingsReply) {
 	running := o.ledger.Running()
 	readings := make([]Reading, len(running))
 	for i, c := range running {
-		s := standings.GetCrawls()[c.Crawl]
+		s := byCrawl[c.Crawl]
 		readings[i] = Reading{
 			Crawl: c.Crawl, Done: c.Position.GetSaved() + c.Position.GetFailed(), Discovered: c.Position.GetDiscovered(),
 			Planned: s != nil, Share: s.GetShare(), InUse: s.GetInUse(), Contended: crawl.Bottleneck(s.GetLimit()).IsShare(),

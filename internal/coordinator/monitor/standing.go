@@ -24,7 +24,7 @@ func (o *Observer) Standing(c ledger.Crawl) api.Standing {
 		return api.Standing{}
 	}
 	standings := o.standings.Load()
-	planned := standings.GetCrawls()[c.ID]
+	planned := (*o.byCrawl.Load())[c.ID]
 	limit := crawl.Bottleneck(planned.GetLimit())
 	switch {
 	case c.Head.Losses.GetTrialNs() > 0: // it may be waiting for its cell, and so report nothing

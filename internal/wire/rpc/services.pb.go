@@ -565,7 +565,7 @@ func (*StandingsRequest) Descriptor() ([]byte, []int) {
 // StandingsReply is what the leader's last plan means for status and placement.
 type StandingsReply struct {
 	state         protoimpl.MessageState     `protogen:"open.v1"`
-	Crawls        map[string]*Standing       `protobuf:"bytes,1,rep,name=crawls,proto3" json:"crawls,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Crawls        []*Standing                `protobuf:"bytes,3,rep,name=crawls,proto3" json:"crawls,omitempty"`                                                                                                    // A map would cost several times as much to send.
 	Loads         map[string]float64         `protobuf:"bytes,2,rep,name=loads,proto3" json:"loads,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`                          // by lease; about 1 for a worker that is full
 	StoreFull     map[string]bool            `protobuf:"bytes,10,rep,name=store_full,json=storeFull,proto3" json:"store_full,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // the leases whose uploads find no room
 	Workers       map[string]*WorkerStanding `protobuf:"bytes,20,rep,name=workers,proto3" json:"workers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`                       // by lease
@@ -605,7 +605,7 @@ func (*StandingsReply) Descriptor() ([]byte, []int) {
 	return file_rpc_services_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *StandingsReply) GetCrawls() map[string]*Standing {
+func (x *StandingsReply) GetCrawls() []*Standing {
 	if x != nil {
 		return x.Crawls
 	}
@@ -793,6 +793,7 @@ type Standing struct {
 	InUse         float64                `protobuf:"fixed64,3,opt,name=in_use,json=inUse,proto3" json:"in_use,omitempty"`
 	Limit         string                 `protobuf:"bytes,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	WaitingFor    string                 `protobuf:"bytes,5,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"` // as in Demand
+	Crawl         string                 `protobuf:"bytes,6,opt,name=crawl,proto3" json:"crawl,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -858,6 +859,13 @@ func (x *Standing) GetLimit() string {
 func (x *Standing) GetWaitingFor() string {
 	if x != nil {
 		return x.WaitingFor
+	}
+	return ""
+}
+
+func (x *Standing) GetCrawl() string {
+	if x != nil {
+		return x.Crawl
 	}
 	return ""
 }
@@ -1124,19 +1132,16 @@ const file_rpc_services_proto_rawDesc = "" +
 	"\aleft_ms\x18\x01 \x01(\x03R\x06leftMs\"\x10\n" +
 	"\x0eCollectRequest\"\x0e\n" +
 	"\fCollectReply\"\x12\n" +
-	"\x10StandingsRequest\"\x98\x05\n" +
-	"\x0eStandingsReply\x12=\n" +
-	"\x06crawls\x18\x01 \x03(\v2%.fairshare.StandingsReply.CrawlsEntryR\x06crawls\x12:\n" +
+	"\x10StandingsRequest\"\xbc\x04\n" +
+	"\x0eStandingsReply\x12+\n" +
+	"\x06crawls\x18\x03 \x03(\v2\x13.fairshare.StandingR\x06crawls\x12:\n" +
 	"\x05loads\x18\x02 \x03(\v2$.fairshare.StandingsReply.LoadsEntryR\x05loads\x12G\n" +
 	"\n" +
 	"store_full\x18\n" +
 	" \x03(\v2(.fairshare.StandingsReply.StoreFullEntryR\tstoreFull\x12@\n" +
 	"\aworkers\x18\x14 \x03(\v2&.fairshare.StandingsReply.WorkersEntryR\aworkers\x12(\n" +
 	"\x06starts\x18\x15 \x03(\v2\x10.fairshare.StartR\x06starts\x127\n" +
-	"\trenderers\x18\x1e \x03(\v2\x19.fairshare.RendererReportR\trenderers\x1aN\n" +
-	"\vCrawlsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.fairshare.StandingR\x05value:\x028\x01\x1a8\n" +
+	"\trenderers\x18\x1e \x03(\v2\x19.fairshare.RendererReportR\trenderers\x1a8\n" +
 	"\n" +
 	"LoadsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -1146,7 +1151,7 @@ const file_rpc_services_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\x1aU\n" +
 	"\fWorkersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
-	"\x05value\x18\x02 \x01(\v2\x19.fairshare.WorkerStandingR\x05value:\x028\x01\"\xb3\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.fairshare.WorkerStandingR\x05value:\x028\x01J\x04\b\x01\x10\x02\"\xb3\x01\n" +
 	"\x0eWorkerStanding\x12\x15\n" +
 	"\x06in_use\x18\x01 \x01(\x01R\x05inUse\x12\x19\n" +
 	"\bcpu_load\x18\x02 \x01(\x01R\acpuLoad\x12\x1f\n" +
@@ -1157,14 +1162,15 @@ const file_rpc_services_proto_rawDesc = "" +
 	"\x05Start\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x0e\n" +
-	"\x02at\x18\x03 \x01(\x03R\x02at\"\x86\x01\n" +
+	"\x02at\x18\x03 \x01(\x03R\x02at\"\x9c\x01\n" +
 	"\bStanding\x12\x16\n" +
 	"\x06demand\x18\x01 \x01(\x01R\x06demand\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\x12\x15\n" +
 	"\x06in_use\x18\x03 \x01(\x01R\x05inUse\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\tR\x05limit\x12\x1f\n" +
 	"\vwaiting_for\x18\x05 \x01(\tR\n" +
-	"waitingFor\"<\n" +
+	"waitingFor\x12\x14\n" +
+	"\x05crawl\x18\x06 \x01(\tR\x05crawl\"<\n" +
 	"\fQuietRequest\x12\x16\n" +
 	"\x06leases\x18\x01 \x03(\tR\x06leases\x12\x14\n" +
 	"\x05juror\x18\x02 \x01(\tR\x05juror\">\n" +
@@ -1247,7 +1253,7 @@ func file_rpc_services_proto_rawDescGZIP() []byte {
 	return file_rpc_services_proto_rawDescData
 }
 
-var file_rpc_services_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_rpc_services_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_rpc_services_proto_goTypes = []any{
 	(*AwaitVisitRequest)(nil),       // 0: fairshare.AwaitVisitRequest
 	(*AwaitVisitReply)(nil),         // 1: fairshare.AwaitVisitReply
@@ -1270,156 +1276,154 @@ var file_rpc_services_proto_goTypes = []any{
 	(*QuietReply)(nil),              // 18: fairshare.QuietReply
 	(*RelayRequest)(nil),            // 19: fairshare.RelayRequest
 	(*RelayReply)(nil),              // 20: fairshare.RelayReply
-	nil,                             // 21: fairshare.StandingsReply.CrawlsEntry
-	nil,                             // 22: fairshare.StandingsReply.LoadsEntry
-	nil,                             // 23: fairshare.StandingsReply.StoreFullEntry
-	nil,                             // 24: fairshare.StandingsReply.WorkersEntry
-	nil,                             // 25: fairshare.RelayRequest.HeaderEntry
-	(*wire.RendererReport)(nil),     // 26: fairshare.RendererReport
-	(*wire.RenewRequest)(nil),       // 27: fairshare.RenewRequest
-	(*wire.BeatRequest)(nil),        // 28: fairshare.BeatRequest
-	(*wire.LeaveRequest)(nil),       // 29: fairshare.LeaveRequest
-	(*wire.WatchRequest)(nil),       // 30: fairshare.WatchRequest
-	(*wire.CommitRequest)(nil),      // 31: fairshare.CommitRequest
-	(*wire.HolderRequest)(nil),      // 32: fairshare.HolderRequest
-	(*wire.AccuseRequest)(nil),      // 33: fairshare.AccuseRequest
-	(*wire.SealRequest)(nil),        // 34: fairshare.SealRequest
-	(*wire.SettleRequest)(nil),      // 35: fairshare.SettleRequest
-	(*wire.IdentifyRequest)(nil),    // 36: fairshare.IdentifyRequest
-	(*wire.HoldRequest)(nil),        // 37: fairshare.HoldRequest
-	(*wire.ManifestRequest)(nil),    // 38: fairshare.ManifestRequest
-	(*wire.CollectionRequest)(nil),  // 39: fairshare.CollectionRequest
-	(*wire.Recollections)(nil),      // 40: fairshare.Recollections
-	(*wire.Usage)(nil),              // 41: fairshare.Usage
-	(*wire.GateRequest)(nil),        // 42: fairshare.GateRequest
-	(*wire.WorkRequest)(nil),        // 43: fairshare.WorkRequest
-	(*wire.SearchWorkRequest)(nil),  // 44: fairshare.SearchWorkRequest
-	(*wire.ExchangeRequest)(nil),    // 45: fairshare.ExchangeRequest
-	(*wire.CopyRequest)(nil),        // 46: fairshare.CopyRequest
-	(*wire.ReadCopyRequest)(nil),    // 47: fairshare.ReadCopyRequest
-	(*wire.PartReport)(nil),         // 48: fairshare.PartReport
-	(*wire.RenderJob)(nil),          // 49: fairshare.RenderJob
-	(*wire.ProfileRequest)(nil),     // 50: fairshare.ProfileRequest
-	(*wire.PreviewRequest)(nil),     // 51: fairshare.PreviewRequest
-	(*wire.RenewReply)(nil),         // 52: fairshare.RenewReply
-	(*wire.BeatReply)(nil),          // 53: fairshare.BeatReply
-	(*wire.LeaveReply)(nil),         // 54: fairshare.LeaveReply
-	(*wire.WatchReply)(nil),         // 55: fairshare.WatchReply
-	(*wire.CommitReply)(nil),        // 56: fairshare.CommitReply
-	(*wire.HolderReply)(nil),        // 57: fairshare.HolderReply
-	(*wire.AccuseReply)(nil),        // 58: fairshare.AccuseReply
-	(*wire.SealReply)(nil),          // 59: fairshare.SealReply
-	(*wire.SettleReply)(nil),        // 60: fairshare.SettleReply
-	(*wire.IdentifyReply)(nil),      // 61: fairshare.IdentifyReply
-	(*wire.HoldReply)(nil),          // 62: fairshare.HoldReply
-	(*wire.AnnounceReply)(nil),      // 63: fairshare.AnnounceReply
-	(*wire.Manifest)(nil),           // 64: fairshare.Manifest
-	(*wire.CollectionManifest)(nil), // 65: fairshare.CollectionManifest
-	(*wire.Grants)(nil),             // 66: fairshare.Grants
-	(*wire.GateReply)(nil),          // 67: fairshare.GateReply
-	(*wire.WorkReply)(nil),          // 68: fairshare.WorkReply
-	(*wire.SearchWorkReply)(nil),    // 69: fairshare.SearchWorkReply
-	(*wire.ExchangeReply)(nil),      // 70: fairshare.ExchangeReply
-	(*wire.CopyReply)(nil),          // 71: fairshare.CopyReply
-	(*wire.ReadCopyReply)(nil),      // 72: fairshare.ReadCopyReply
-	(*wire.PartAnswer)(nil),         // 73: fairshare.PartAnswer
-	(*wire.RenderReply)(nil),        // 74: fairshare.RenderReply
-	(*wire.ProfileReply)(nil),       // 75: fairshare.ProfileReply
-	(*wire.PreviewReply)(nil),       // 76: fairshare.PreviewReply
+	nil,                             // 21: fairshare.StandingsReply.LoadsEntry
+	nil,                             // 22: fairshare.StandingsReply.StoreFullEntry
+	nil,                             // 23: fairshare.StandingsReply.WorkersEntry
+	nil,                             // 24: fairshare.RelayRequest.HeaderEntry
+	(*wire.RendererReport)(nil),     // 25: fairshare.RendererReport
+	(*wire.RenewRequest)(nil),       // 26: fairshare.RenewRequest
+	(*wire.BeatRequest)(nil),        // 27: fairshare.BeatRequest
+	(*wire.LeaveRequest)(nil),       // 28: fairshare.LeaveRequest
+	(*wire.WatchRequest)(nil),       // 29: fairshare.WatchRequest
+	(*wire.CommitRequest)(nil),      // 30: fairshare.CommitRequest
+	(*wire.HolderRequest)(nil),      // 31: fairshare.HolderRequest
+	(*wire.AccuseRequest)(nil),      // 32: fairshare.AccuseRequest
+	(*wire.SealRequest)(nil),        // 33: fairshare.SealRequest
+	(*wire.SettleRequest)(nil),      // 34: fairshare.SettleRequest
+	(*wire.IdentifyRequest)(nil),    // 35: fairshare.IdentifyRequest
+	(*wire.HoldRequest)(nil),        // 36: fairshare.HoldRequest
+	(*wire.ManifestRequest)(nil),    // 37: fairshare.ManifestRequest
+	(*wire.CollectionRequest)(nil),  // 38: fairshare.CollectionRequest
+	(*wire.Recollections)(nil),      // 39: fairshare.Recollections
+	(*wire.Usage)(nil),              // 40: fairshare.Usage
+	(*wire.GateRequest)(nil),        // 41: fairshare.GateRequest
+	(*wire.WorkRequest)(nil),        // 42: fairshare.WorkRequest
+	(*wire.SearchWorkRequest)(nil),  // 43: fairshare.SearchWorkRequest
+	(*wire.ExchangeRequest)(nil),    // 44: fairshare.ExchangeRequest
+	(*wire.CopyRequest)(nil),        // 45: fairshare.CopyRequest
+	(*wire.ReadCopyRequest)(nil),    // 46: fairshare.ReadCopyRequest
+	(*wire.PartReport)(nil),         // 47: fairshare.PartReport
+	(*wire.RenderJob)(nil),          // 48: fairshare.RenderJob
+	(*wire.ProfileRequest)(nil),     // 49: fairshare.ProfileRequest
+	(*wire.PreviewRequest)(nil),     // 50: fairshare.PreviewRequest
+	(*wire.RenewReply)(nil),         // 51: fairshare.RenewReply
+	(*wire.BeatReply)(nil),          // 52: fairshare.BeatReply
+	(*wire.LeaveReply)(nil),         // 53: fairshare.LeaveReply
+	(*wire.WatchReply)(nil),         // 54: fairshare.WatchReply
+	(*wire.CommitReply)(nil),        // 55: fairshare.CommitReply
+	(*wire.HolderReply)(nil),        // 56: fairshare.HolderReply
+	(*wire.AccuseReply)(nil),        // 57: fairshare.AccuseReply
+	(*wire.SealReply)(nil),          // 58: fairshare.SealReply
+	(*wire.SettleReply)(nil),        // 59: fairshare.SettleReply
+	(*wire.IdentifyReply)(nil),      // 60: fairshare.IdentifyReply
+	(*wire.HoldReply)(nil),          // 61: fairshare.HoldReply
+	(*wire.AnnounceReply)(nil),      // 62: fairshare.AnnounceReply
+	(*wire.Manifest)(nil),           // 63: fairshare.Manifest
+	(*wire.CollectionManifest)(nil), // 64: fairshare.CollectionManifest
+	(*wire.Grants)(nil),             // 65: fairshare.Grants
+	(*wire.GateReply)(nil),          // 66: fairshare.GateReply
+	(*wire.WorkReply)(nil),          // 67: fairshare.WorkReply
+	(*wire.SearchWorkReply)(nil),    // 68: fairshare.SearchWorkReply
+	(*wire.ExchangeReply)(nil),      // 69: fairshare.ExchangeReply
+	(*wire.CopyReply)(nil),          // 70: fairshare.CopyReply
+	(*wire.ReadCopyReply)(nil),      // 71: fairshare.ReadCopyReply
+	(*wire.PartAnswer)(nil),         // 72: fairshare.PartAnswer
+	(*wire.RenderReply)(nil),        // 73: fairshare.RenderReply
+	(*wire.ProfileReply)(nil),       // 74: fairshare.ProfileReply
+	(*wire.PreviewReply)(nil),       // 75: fairshare.PreviewReply
 }
 var file_rpc_services_proto_depIdxs = []int32{
-	21, // 0: fairshare.StandingsReply.crawls:type_name -> fairshare.StandingsReply.CrawlsEntry
-	22, // 1: fairshare.StandingsReply.loads:type_name -> fairshare.StandingsReply.LoadsEntry
-	23, // 2: fairshare.StandingsReply.store_full:type_name -> fairshare.StandingsReply.StoreFullEntry
-	24, // 3: fairshare.StandingsReply.workers:type_name -> fairshare.StandingsReply.WorkersEntry
+	16, // 0: fairshare.StandingsReply.crawls:type_name -> fairshare.Standing
+	21, // 1: fairshare.StandingsReply.loads:type_name -> fairshare.StandingsReply.LoadsEntry
+	22, // 2: fairshare.StandingsReply.store_full:type_name -> fairshare.StandingsReply.StoreFullEntry
+	23, // 3: fairshare.StandingsReply.workers:type_name -> fairshare.StandingsReply.WorkersEntry
 	15, // 4: fairshare.StandingsReply.starts:type_name -> fairshare.Start
-	26, // 5: fairshare.StandingsReply.renderers:type_name -> fairshare.RendererReport
-	25, // 6: fairshare.RelayRequest.header:type_name -> fairshare.RelayRequest.HeaderEntry
-	16, // 7: fairshare.StandingsReply.CrawlsEntry.value:type_name -> fairshare.Standing
-	14, // 8: fairshare.StandingsReply.WorkersEntry.value:type_name -> fairshare.WorkerStanding
-	27, // 9: fairshare.Ledger.Renew:input_type -> fairshare.RenewRequest
-	28, // 10: fairshare.Ledger.Beat:input_type -> fairshare.BeatRequest
-	17, // 11: fairshare.Ledger.Quiet:input_type -> fairshare.QuietRequest
-	29, // 12: fairshare.Ledger.Leave:input_type -> fairshare.LeaveRequest
-	30, // 13: fairshare.Ledger.Watch:input_type -> fairshare.WatchRequest
-	31, // 14: fairshare.Ledger.Commit:input_type -> fairshare.CommitRequest
-	32, // 15: fairshare.Ledger.Holder:input_type -> fairshare.HolderRequest
-	33, // 16: fairshare.Ledger.Accuse:input_type -> fairshare.AccuseRequest
-	34, // 17: fairshare.Ledger.Seal:input_type -> fairshare.SealRequest
-	35, // 18: fairshare.Ledger.Settle:input_type -> fairshare.SettleRequest
-	36, // 19: fairshare.Ledger.Identify:input_type -> fairshare.IdentifyRequest
-	37, // 20: fairshare.Ledger.Hold:input_type -> fairshare.HoldRequest
-	26, // 21: fairshare.Ledger.Announce:input_type -> fairshare.RendererReport
-	38, // 22: fairshare.Ledger.Locate:input_type -> fairshare.ManifestRequest
-	39, // 23: fairshare.Ledger.LocateCollection:input_type -> fairshare.CollectionRequest
-	10, // 24: fairshare.Ledger.Collect:input_type -> fairshare.CollectRequest
-	6,  // 25: fairshare.Witness.Doubt:input_type -> fairshare.DoubtRequest
-	8,  // 26: fairshare.Witness.Lease:input_type -> fairshare.LeaseLeftRequest
-	40, // 27: fairshare.Witness.Recall:input_type -> fairshare.Recollections
-	41, // 28: fairshare.Leader.Report:input_type -> fairshare.Usage
-	42, // 29: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
-	4,  // 30: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
-	37, // 31: fairshare.Leader.Hold:input_type -> fairshare.HoldRequest
-	26, // 32: fairshare.Leader.Announce:input_type -> fairshare.RendererReport
-	43, // 33: fairshare.Leader.Work:input_type -> fairshare.WorkRequest
-	44, // 34: fairshare.Leader.SearchWork:input_type -> fairshare.SearchWorkRequest
-	12, // 35: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
-	45, // 36: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
-	0,  // 37: fairshare.Lender.AwaitVisit:input_type -> fairshare.AwaitVisitRequest
-	2,  // 38: fairshare.Lender.AwaitOrders:input_type -> fairshare.AwaitOrdersRequest
-	46, // 39: fairshare.Lender.Copy:input_type -> fairshare.CopyRequest
-	47, // 40: fairshare.Lender.ReadCopy:input_type -> fairshare.ReadCopyRequest
-	48, // 41: fairshare.Lender.Adopt:input_type -> fairshare.PartReport
-	28, // 42: fairshare.Juror.Vouch:input_type -> fairshare.BeatRequest
-	17, // 43: fairshare.Juror.Unvouched:input_type -> fairshare.QuietRequest
-	49, // 44: fairshare.Renderer.Render:input_type -> fairshare.RenderJob
-	50, // 45: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
-	51, // 46: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
-	19, // 47: fairshare.Courier.Relay:input_type -> fairshare.RelayRequest
-	52, // 48: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
-	53, // 49: fairshare.Ledger.Beat:output_type -> fairshare.BeatReply
-	18, // 50: fairshare.Ledger.Quiet:output_type -> fairshare.QuietReply
-	54, // 51: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
-	55, // 52: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
-	56, // 53: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
-	57, // 54: fairshare.Ledger.Holder:output_type -> fairshare.HolderReply
-	58, // 55: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
-	59, // 56: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
-	60, // 57: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
-	61, // 58: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
-	62, // 59: fairshare.Ledger.Hold:output_type -> fairshare.HoldReply
-	63, // 60: fairshare.Ledger.Announce:output_type -> fairshare.AnnounceReply
-	64, // 61: fairshare.Ledger.Locate:output_type -> fairshare.Manifest
-	65, // 62: fairshare.Ledger.LocateCollection:output_type -> fairshare.CollectionManifest
-	11, // 63: fairshare.Ledger.Collect:output_type -> fairshare.CollectReply
-	7,  // 64: fairshare.Witness.Doubt:output_type -> fairshare.DoubtReply
-	9,  // 65: fairshare.Witness.Lease:output_type -> fairshare.LeaseLeftReply
-	40, // 66: fairshare.Witness.Recall:output_type -> fairshare.Recollections
-	66, // 67: fairshare.Leader.Report:output_type -> fairshare.Grants
-	67, // 68: fairshare.Leader.Gate:output_type -> fairshare.GateReply
-	5,  // 69: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
-	62, // 70: fairshare.Leader.Hold:output_type -> fairshare.HoldReply
-	63, // 71: fairshare.Leader.Announce:output_type -> fairshare.AnnounceReply
-	68, // 72: fairshare.Leader.Work:output_type -> fairshare.WorkReply
-	69, // 73: fairshare.Leader.SearchWork:output_type -> fairshare.SearchWorkReply
-	13, // 74: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
-	70, // 75: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
-	1,  // 76: fairshare.Lender.AwaitVisit:output_type -> fairshare.AwaitVisitReply
-	3,  // 77: fairshare.Lender.AwaitOrders:output_type -> fairshare.AwaitOrdersReply
-	71, // 78: fairshare.Lender.Copy:output_type -> fairshare.CopyReply
-	72, // 79: fairshare.Lender.ReadCopy:output_type -> fairshare.ReadCopyReply
-	73, // 80: fairshare.Lender.Adopt:output_type -> fairshare.PartAnswer
-	53, // 81: fairshare.Juror.Vouch:output_type -> fairshare.BeatReply
-	18, // 82: fairshare.Juror.Unvouched:output_type -> fairshare.QuietReply
-	74, // 83: fairshare.Renderer.Render:output_type -> fairshare.RenderReply
-	75, // 84: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
-	76, // 85: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
-	20, // 86: fairshare.Courier.Relay:output_type -> fairshare.RelayReply
-	48, // [48:87] is the sub-list for method output_type
-	9,  // [9:48] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	25, // 5: fairshare.StandingsReply.renderers:type_name -> fairshare.RendererReport
+	24, // 6: fairshare.RelayRequest.header:type_name -> fairshare.RelayRequest.HeaderEntry
+	14, // 7: fairshare.StandingsReply.WorkersEntry.value:type_name -> fairshare.WorkerStanding
+	26, // 8: fairshare.Ledger.Renew:input_type -> fairshare.RenewRequest
+	27, // 9: fairshare.Ledger.Beat:input_type -> fairshare.BeatRequest
+	17, // 10: fairshare.Ledger.Quiet:input_type -> fairshare.QuietRequest
+	28, // 11: fairshare.Ledger.Leave:input_type -> fairshare.LeaveRequest
+	29, // 12: fairshare.Ledger.Watch:input_type -> fairshare.WatchRequest
+	30, // 13: fairshare.Ledger.Commit:input_type -> fairshare.CommitRequest
+	31, // 14: fairshare.Ledger.Holder:input_type -> fairshare.HolderRequest
+	32, // 15: fairshare.Ledger.Accuse:input_type -> fairshare.AccuseRequest
+	33, // 16: fairshare.Ledger.Seal:input_type -> fairshare.SealRequest
+	34, // 17: fairshare.Ledger.Settle:input_type -> fairshare.SettleRequest
+	35, // 18: fairshare.Ledger.Identify:input_type -> fairshare.IdentifyRequest
+	36, // 19: fairshare.Ledger.Hold:input_type -> fairshare.HoldRequest
+	25, // 20: fairshare.Ledger.Announce:input_type -> fairshare.RendererReport
+	37, // 21: fairshare.Ledger.Locate:input_type -> fairshare.ManifestRequest
+	38, // 22: fairshare.Ledger.LocateCollection:input_type -> fairshare.CollectionRequest
+	10, // 23: fairshare.Ledger.Collect:input_type -> fairshare.CollectRequest
+	6,  // 24: fairshare.Witness.Doubt:input_type -> fairshare.DoubtRequest
+	8,  // 25: fairshare.Witness.Lease:input_type -> fairshare.LeaseLeftRequest
+	39, // 26: fairshare.Witness.Recall:input_type -> fairshare.Recollections
+	40, // 27: fairshare.Leader.Report:input_type -> fairshare.Usage
+	41, // 28: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
+	4,  // 29: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
+	36, // 30: fairshare.Leader.Hold:input_type -> fairshare.HoldRequest
+	25, // 31: fairshare.Leader.Announce:input_type -> fairshare.RendererReport
+	42, // 32: fairshare.Leader.Work:input_type -> fairshare.WorkRequest
+	43, // 33: fairshare.Leader.SearchWork:input_type -> fairshare.SearchWorkRequest
+	12, // 34: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
+	44, // 35: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
+	0,  // 36: fairshare.Lender.AwaitVisit:input_type -> fairshare.AwaitVisitRequest
+	2,  // 37: fairshare.Lender.AwaitOrders:input_type -> fairshare.AwaitOrdersRequest
+	45, // 38: fairshare.Lender.Copy:input_type -> fairshare.CopyRequest
+	46, // 39: fairshare.Lender.ReadCopy:input_type -> fairshare.ReadCopyRequest
+	47, // 40: fairshare.Lender.Adopt:input_type -> fairshare.PartReport
+	27, // 41: fairshare.Juror.Vouch:input_type -> fairshare.BeatRequest
+	17, // 42: fairshare.Juror.Unvouched:input_type -> fairshare.QuietRequest
+	48, // 43: fairshare.Renderer.Render:input_type -> fairshare.RenderJob
+	49, // 44: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
+	50, // 45: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
+	19, // 46: fairshare.Courier.Relay:input_type -> fairshare.RelayRequest
+	51, // 47: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
+	52, // 48: fairshare.Ledger.Beat:output_type -> fairshare.BeatReply
+	18, // 49: fairshare.Ledger.Quiet:output_type -> fairshare.QuietReply
+	53, // 50: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
+	54, // 51: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
+	55, // 52: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
+	56, // 53: fairshare.Ledger.Holder:output_type -> fairshare.HolderReply
+	57, // 54: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
+	58, // 55: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
+	59, // 56: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
+	60, // 57: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
+	61, // 58: fairshare.Ledger.Hold:output_type -> fairshare.HoldReply
+	62, // 59: fairshare.Ledger.Announce:output_type -> fairshare.AnnounceReply
+	63, // 60: fairshare.Ledger.Locate:output_type -> fairshare.Manifest
+	64, // 61: fairshare.Ledger.LocateCollection:output_type -> fairshare.CollectionManifest
+	11, // 62: fairshare.Ledger.Collect:output_type -> fairshare.CollectReply
+	7,  // 63: fairshare.Witness.Doubt:output_type -> fairshare.DoubtReply
+	9,  // 64: fairshare.Witness.Lease:output_type -> fairshare.LeaseLeftReply
+	39, // 65: fairshare.Witness.Recall:output_type -> fairshare.Recollections
+	65, // 66: fairshare.Leader.Report:output_type -> fairshare.Grants
+	66, // 67: fairshare.Leader.Gate:output_type -> fairshare.GateReply
+	5,  // 68: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
+	61, // 69: fairshare.Leader.Hold:output_type -> fairshare.HoldReply
+	62, // 70: fairshare.Leader.Announce:output_type -> fairshare.AnnounceReply
+	67, // 71: fairshare.Leader.Work:output_type -> fairshare.WorkReply
+	68, // 72: fairshare.Leader.SearchWork:output_type -> fairshare.SearchWorkReply
+	13, // 73: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
+	69, // 74: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
+	1,  // 75: fairshare.Lender.AwaitVisit:output_type -> fairshare.AwaitVisitReply
+	3,  // 76: fairshare.Lender.AwaitOrders:output_type -> fairshare.AwaitOrdersReply
+	70, // 77: fairshare.Lender.Copy:output_type -> fairshare.CopyReply
+	71, // 78: fairshare.Lender.ReadCopy:output_type -> fairshare.ReadCopyReply
+	72, // 79: fairshare.Lender.Adopt:output_type -> fairshare.PartAnswer
+	52, // 80: fairshare.Juror.Vouch:output_type -> fairshare.BeatReply
+	18, // 81: fairshare.Juror.Unvouched:output_type -> fairshare.QuietReply
+	73, // 82: fairshare.Renderer.Render:output_type -> fairshare.RenderReply
+	74, // 83: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
+	75, // 84: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
+	20, // 85: fairshare.Courier.Relay:output_type -> fairshare.RelayReply
+	47, // [47:86] is the sub-list for method output_type
+	8,  // [8:47] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_rpc_services_proto_init() }
@@ -1433,7 +1437,7 @@ func file_rpc_services_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rpc_services_proto_rawDesc), len(file_rpc_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   8,
 		},
