@@ -16,8 +16,9 @@
 | `max_tiles` | the others' totals alone |
 | links that expire | The site waits while they are in the mail, and while their host's part says that it has some |
 | `seed_leads_nowhere` | Each refusal is mailed back to the seed's part, which counts |
+| a cookie of consent that a browser gets for another domain | as mail |
 | giving up hosts, `embed_wait_s` | They wait until no other part has work of that kind |
-| cookies, traps, limits of hosts and domains, classes of pages, lessons | They stay in the part |
+| other cookies, traps, limits of hosts and domains, classes of pages, lessons | They stay in the part |
 
 ## Options
 **The scope.** We could have sent each moved seed to every part, as workers get it now. But a part with the newer scope would mail links that a part with the older one misjudges, and each moved seed would have all parts read their pages again. So a part always behaves like a crawl with a list. It never drops its kept links, since it cannot tell when the last seed elsewhere has moved.
@@ -53,6 +54,5 @@ An undivided crawl pays nothing that we can measure. `BenchmarkHolder` took 106,
 
 ## What is weak
 - Each step of a script that needs another part's file takes two commits of parts and two of the root.
-- A cookie of consent that a browser gets for another domain stays in the page's part.
 - The count of a seed's refused links is only in memory, so a lost holder can lose that warning.
 - If a new root's first answer to a part is lost, the crawl may pass `max_linked_files` by that part's last grant.

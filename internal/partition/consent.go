@@ -1,9 +1,12 @@
 package partition
 
 // A visitor's consent to a site's notice is for the whole crawl, so its cookies go to all pages, even if they look like ids.
+// A notice may lie at another domain than its site, so in a divided crawl such cookies go into the mail.
 
 import (
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/web/cookies"
@@ -20,7 +23,13 @@ func (p *jars) keepConsent(now time.Time, set cookies.List) {
 		visitor = cookies.Everyone
 	}
 	for _, c := range set {
-		p.cookies.Add(now, visitor, c.Domain, cookies.List{c})
+		site := "http://" + c.Domain + "/"
+		if p.post.Has(site) {
+			p.cookies.Add(now, visitor, c.Domain, cookies.List{c})
+			continue
+		}
+		encoded, _ := proto.Marshal(c) // Cookies are UTF-8.
+		p.consents = append(p.consents, &wire.Parcel{Bucket: p.post.BucketOf(site), Consent: encoded})
 	}
 	p.trimCookies(before)
 }

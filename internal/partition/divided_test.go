@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/partition/rendering"
 	"github.com/harborlight/fairshare/internal/sys/knownbug"
+	"github.com/harborlight/fairshare/internal/web/cookies"
 	"github.com/harborlight/fairshare/internal/web/robots"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -511,6 +512,33 @@ func TestATargetInAnotherPartIsAskedForOnceIfNothingLeadsBack(t *testing.T) {
 		}
 		if d.run(nil); requests != 1 || d.archived()[target] != 1 {
 			t.Errorf("after %d requests it has saved %v", requests, d.archived())
+		}
+	})
+}
+
+func TestConsentThatABrowserGivesAtAnotherPartsDomainReachesTheSite(t *testing.T) {
+	overSoManySeeds(t, dividedSeeds(), func(t *testing.T, seed uint64, random *rand.Rand) {
+		const article = "http://h0.test/article"
+		d := newDividedBench(t, random, 2, func(s *crawl.Spec) { s.Seeds, s.Render = []string{homePage}, crawl.RenderAll })
+		d.start()
+		notice := "http://" + d.elsewhereThan(homePage) + "/"
+		d.site, d.crashes = func(b *bench, terms *Terms, task *wire.Task) *wire.Result {
+			switch {
+			case task.Url == homePage:
+				return redirectIn(b, terms, task, 302, notice)
+			case task.Url == notice:
+				return &wire.Result{Status: 200, Scripts: 1}
+			case task.Url == article && cookieOf(task, "agreed") == "":
+				t.Error("the article is asked for without consent")
+			}
+			return &wire.Result{Status: 200}
+		}, true
+		d.renderer = func(terms *Terms, job *wire.RenderJob, _ map[string]int) *wire.RenderReply {
+			links := search(terms, rendering.Document(job.Page), []edge{{article, crawl.HopLink}}).Links
+			return &wire.RenderReply{Page: job.Page, Links: links, Consent: cookies.Parse(time.Now(), homePage, slices.Values([]string{"agreed=yes; Path=/"}))}
+		}
+		if d.run(nil); d.archived()[article] != 1 {
+			t.Errorf("it has saved %v", d.archived())
 		}
 	})
 }

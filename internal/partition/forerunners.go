@@ -26,6 +26,9 @@ func (p *chains) needsForerunner(t *task, r *heldRedirect, link crawl.Link) bool
 	if p.redirects.forerun[r.awaits] || link.Unchecked && !t.item.IsSeed() && !p.spec.Scope.Embeds { // The crawl may not be allowed there.
 		return false
 	}
+	if link.Details.Get(crawl.Method) != "" { // A POST is sent once.
+		return false
+	}
 	_, query, _ := strings.Cut(string(link.URL), "?")
 	return len(chainOf(crawl.Entry{Details: link.Details}).Cookies) > 0 || strings.Contains(query, crawl.RegisteredDomain(t.host.name))
 }

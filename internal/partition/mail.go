@@ -4,11 +4,16 @@ package partition
 // repeated until its receivers have committed it too. Each receiver commits, with the links, the last batch that it has of each sender.
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/partition/reread"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/web/cookies"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -68,7 +73,7 @@ func (m *mailbox) between(after, last int64) (batches []*wire.Batch, through int
 }
 
 // takeMail gives the frontier the batches that it has not had. It leaves those that it has no room for, which come again.
-func (p *division) takeMail(all []*wire.Mail) {
+func (p *division) takeMail(now time.Time, all []*wire.Mail) {
 	if p.handOver.leaving {
 		return
 	}
@@ -80,21 +85,34 @@ func (p *division) takeMail(all []*wire.Mail) {
 			if p.frontier.Stats().Throttled != "" {
 				return
 			}
-			if err := p.post.Receive(batch.Parcels); err != nil {
+			if err := errors.Join(p.post.Receive(batch.Parcels), p.takeNews(now, batch.Parcels)); err != nil {
 				p.err = fmt.Errorf("batch %d of part %d: %w: %w", batch.Sequence, mail.From, pack.ErrDamaged, err)
 				return
-			}
-			if slices.ContainsFunc(batch.Parcels, (*wire.Parcel).GetReachedDepth) {
-				p.state.ReachedDepth = true
-				p.rereads.Note(reread.LeftOut{TooDeep: true})
-			}
-			if slices.ContainsFunc(batch.Parcels, (*wire.Parcel).GetWidened) {
-				p.rereads.SeedAdded(true)
 			}
 			p.state.Cursors[mail.From] = batch.Sequence
 			p.changes.results++
 		}
 	}
+}
+
+// takeNews takes the parcels that are not for the frontier.
+func (p *division) takeNews(now time.Time, parcels []*wire.Parcel) error {
+	for _, parcel := range parcels {
+		switch {
+		case parcel.ReachedDepth:
+			p.state.ReachedDepth = true
+			p.rereads.Note(reread.LeftOut{TooDeep: true})
+		case parcel.Widened:
+			p.rereads.SeedAdded(true)
+		case len(parcel.Consent) > 0 && p.buckets.Has(int(parcel.Bucket)):
+			cookie := &wire.Cookie{}
+			if err := proto.Unmarshal(parcel.Consent, cookie); err != nil {
+				return err
+			}
+			p.jars.keepConsent(now, cookies.List{cookie})
+		}
+	}
+	return nil
 }
 
 // noteUnconfirmed must follow each change of the mailbox or the spans.

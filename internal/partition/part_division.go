@@ -6,6 +6,7 @@ import (
 	"github.com/harborlight/fairshare/internal/partition/frontier"
 	"github.com/harborlight/fairshare/internal/partition/rendering"
 	"github.com/harborlight/fairshare/internal/partition/reread"
+	"github.com/harborlight/fairshare/internal/web/cookies"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -52,6 +53,9 @@ type divisionNeeds struct {
 	chains interface {
 		discovered(admitted int64) int64
 	}
+	jars interface {
+		keepConsent(now time.Time, set cookies.List)
+	}
 	results interface {
 		expiringHosts() []uint64
 	}
@@ -64,11 +68,12 @@ type divisionNeeds struct {
 
 // elsewhere is what a partition knows of the rest of its crawl. If the crawl is not divided it is zero, since there is no rest.
 type elsewhere struct {
-	buckets *wire.Buckets // its own; nil if it has the whole crawl
-	post    frontier.Post
-	half    frontier.Half // what a split has made of it, until its first commit as such has landed
-	others  *wire.Totals
-	settled int64 // URLs of other partitions that the crawl's archive has an outcome for
+	buckets  *wire.Buckets // its own; nil if it has the whole crawl
+	post     frontier.Post
+	half     frontier.Half  // what a split has made of it, until its first commit as such has landed
+	consents []*wire.Parcel // for the next commit: see consent.go
+	others   *wire.Totals
+	settled  int64 // URLs of other partitions that the crawl's archive has an outcome for
 
 	adoptedBytes int64     // of its own records, that the crawl's archive has
 	adoptedURLs  int64     // likewise, saved or given up

@@ -134,7 +134,7 @@ func (p *division) follow(now time.Time, a *wire.PartAnswer) {
 		p.returnSurplus(now)
 	}
 	before := p.changes.results
-	if p.takeMail(a.Mail); p.changes.results > before && p.queue.lent == 0 {
+	if p.takeMail(now, a.Mail); p.changes.results > before && p.queue.lent == 0 {
 		p.cfg.RequestCommit() // Its senders may be waiting for nothing else.
 	}
 
@@ -177,7 +177,8 @@ func (p *division) Take(c *PendingCommit) {
 	if !p.isDivided() {
 		return
 	}
-	parcels := c.frontier.Parcels
+	parcels := slices.Concat(p.consents, c.frontier.Parcels)
+	p.consents = nil
 	if p.rereads.ReachedDepth() && !p.state.ReachedDepth {
 		p.state.ReachedDepth, parcels = true, append(parcels, &wire.Parcel{Bucket: frontier.EveryBucket, ReachedDepth: true})
 	}

@@ -194,6 +194,7 @@ type Parcel struct {
 	Embeds        int64                  `protobuf:"varint,4,opt,name=embeds,proto3" json:"embeds,omitempty"`                                 // among those
 	ReachedDepth  bool                   `protobuf:"varint,5,opt,name=reached_depth,json=reachedDepth,proto3" json:"reached_depth,omitempty"` // in place of data: some page lies at max_depth, so every part must mind shorter ways
 	Widened       bool                   `protobuf:"varint,6,opt,name=widened,proto3" json:"widened,omitempty"`                               // likewise: the scope has grown, and the links that it had left out were not kept
+	Consent       []byte                 `protobuf:"bytes,7,opt,name=consent,proto3" json:"consent,omitempty"`                                // likewise: a Cookie for one of the bucket's domains, which a browser has got by agreeing to a notice
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,6 +271,13 @@ func (x *Parcel) GetWidened() bool {
 	return false
 }
 
+func (x *Parcel) GetConsent() []byte {
+	if x != nil {
+		return x.Consent
+	}
+	return nil
+}
+
 var File_part_proto protoreflect.FileDescriptor
 
 const file_part_proto_rawDesc = "" +
@@ -293,14 +301,15 @@ const file_part_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"P\n" +
 	"\x05Batch\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12+\n" +
-	"\aparcels\x18\x02 \x03(\v2\x11.fairshare.ParcelR\aparcels\"\xa1\x01\n" +
+	"\aparcels\x18\x02 \x03(\v2\x11.fairshare.ParcelR\aparcels\"\xbb\x01\n" +
 	"\x06Parcel\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\x11R\x06bucket\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x14\n" +
 	"\x05links\x18\x03 \x01(\x03R\x05links\x12\x16\n" +
 	"\x06embeds\x18\x04 \x01(\x03R\x06embeds\x12#\n" +
 	"\rreached_depth\x18\x05 \x01(\bR\freachedDepth\x12\x18\n" +
-	"\awidened\x18\x06 \x01(\bR\awidenedB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
+	"\awidened\x18\x06 \x01(\bR\awidened\x12\x18\n" +
+	"\aconsent\x18\a \x01(\fR\aconsentB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
 
 var (
 	file_part_proto_rawDescOnce sync.Once

@@ -142,6 +142,13 @@ func (p Post) Has(url string) bool {
 	return p.f.hasher.isOwn(p.f.cfg.Part, url)
 }
 
+// BucketOf returns that of a URL.
+func (p Post) BucketOf(url string) int32 {
+	p.f.mu.Lock()
+	defer p.f.mu.Unlock()
+	return int32(p.f.hasher.bucketOf([]byte(url)))
+}
+
 // Unsent returns the size of the parcels that wait for the next commit, and how many embeds they have.
 func (p Post) Unsent() (bytes, embeds int64) {
 	p.f.mu.Lock()
