@@ -29,4 +29,7 @@ A crawl that was whole may not have kept its links that are out of scope. If a s
     go test ./internal/partition -run ThatSplits -divided.seeds 1000
     FAIRSHARE_TEST_LONG=1 go test ./internal/partition/frontier -run Halves
 
-We have not timed the narrowing of a frontier with millions of hosts.
+## Time
+A half of 2 million hosts first took 21 s to open from a store that needs 20 ms for a request, since it read the hosts tree in 949 small pieces. It now reads ahead to the end of each table, and takes 2.0 s. Its part fetches nothing meanwhile. We have not timed a larger one.
+
+    go test ./internal/partition/frontier -run '^$' -bench Narrow -benchtime 3x -list.seeds 2000000

@@ -89,15 +89,25 @@ func (n *narrowing) count(id uint64, r record) {
 func (n *narrowing) rewriteHosts() error {
 	runs := n.trees[hostsTree]
 	stored, inTree := n.j.newCursors(hostsTree, runs), map[uint64]bool{}
+	readAhead := func(from key) error { return n.j.prefetch(runs, []key{from}, runs.bytes()) } // to the ends of the present tables
+	if err := readAhead(key{}); err != nil {
+		return err
+	}
 	if err := stored.seek(key{}); err != nil {
 		return err
 	}
 	var tables []table
+	looked := 0
 	for stored.least() != nil {
 		b := n.j.newBuilder(min(n.j.pool.tableBytes(), int(runs.bytes())) + 2*recordBlockBytes)
 		b.begin(hostsTree)
 		for c := stored.least(); c != nil && len(b.data) < n.j.pool.tableBytes(); c = stored.least() {
 			id := c.key.hi
+			if looked++; looked%sweepHosts == 0 {
+				if err := readAhead(c.key); err != nil {
+					return err
+				}
+			}
 			r, err := stored.record(id)
 			if err != nil {
 				return err
@@ -135,6 +145,9 @@ func (n *narrowing) readQueues() error {
 			tail = h.lanes[linkLane].tail
 		}
 		all := refill{host: &host{id: q.id}, record: q.record, wantURLs: q.count - int64(len(tail)), wantBytes: 1 << 62}
+		if err := n.j.prefetch(n.trees[queueTree], []key{{hi: q.id}}, all.wantURLs*itemBytes); err != nil {
+			return err
+		}
 		var c cursor
 		for _, run := range n.trees[queueTree] {
 			c.reset(n.j, queueTree, run)

@@ -84,7 +84,10 @@ func TestTheHalvesOfASplitGiveOutEachPendingURLOnceAndKnowAllThatWereSeen(t *tes
 			for page := pages; page < pages+1000; page++ {
 				late = append(late, pageURL(page%hosts, page))
 			}
-			h.Add(crawl.Entry{}, linksOf(late...))
+			for h.Add(crawl.Entry{}, linksOf(late[:500]...)); h.Stats().Unsieved > h.Stats().Filed; {
+				time.Sleep(time.Millisecond)
+			}
+			h.Add(crawl.Entry{}, linksOf(late[500:]...)) // The sieve is resting now.
 			h.commit()
 			h.Close()
 			if s := h.Stats(); s.Unsieved == 0 || s.Postponed == [Classes]int64{} || h.CountPutOff() == 0 || aside == 0 {
