@@ -280,8 +280,8 @@ func converse(conn *conn, reader *timedReader, maxBodyBytes int64, x *Exchange) 
 	x.FirstByte = time.Since(sent)
 	// A site that read the request and hung up must not get it again: that
 	// would be a try that nobody counted, and one without a rest before it.
-	// But a FIN that leaves the request unacknowledged was sent before it arrived.
-	if errors.Is(err, io.EOF) && conn.reused && conn.hasUnacknowledged() {
+	// But a FIN that leaves the request unacknowledged was sent before it arrived, and HTTP/2 can say so itself.
+	if conn.reused && len(x.wire.tail) == 0 && (errors.Is(err, errGoneBefore) || errors.Is(err, io.EOF) && conn.hasUnacknowledged()) {
 		return false, errStale
 	}
 	// Some sites say 408 as they close an idle connection.

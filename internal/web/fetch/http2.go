@@ -32,6 +32,9 @@ const (
 	http2Bytes = 4 * frameBytes
 )
 
+// errGoneBefore is the site's word that it has not begun the request, and never will (RFC 9113, 6.8).
+var errGoneBefore = errors.New("HTTP/2: the site ended the connection before the request")
+
 // An http2Conn translates between HTTP/1.1 and the frames on a connection. Each Write is a whole request.
 // Read then gives the response, and io.EOF only if the site has said that it is whole.
 type http2Conn struct {
@@ -188,7 +191,9 @@ func (c *http2Conn) readFrame() error {
 			return fmt.Errorf("HTTP/2: the site ended the request with %v", frame.ErrCode)
 		}
 	case *http2.GoAwayFrame:
-		if c.goingAway = true; frame.LastStreamID < c.stream.id {
+		if c.goingAway = true; frame.LastStreamID < c.stream.id && frame.ErrCode == http2.ErrCodeNo {
+			return errGoneBefore
+		} else if frame.LastStreamID < c.stream.id {
 			return fmt.Errorf("HTTP/2: the site ended the connection with %v", frame.ErrCode)
 		}
 	case *http2.WindowUpdateFrame:

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"log"
 	"net"
@@ -105,6 +106,34 @@ func TestARedirectByHTTP2StandsAgainstOneThatSendsHTTP1Away(t *testing.T) {
 		if got := x.Header("Location"); !strings.HasPrefix(got, "/new") || requests.Load() != wantRequests {
 			t.Errorf("beside %s, %s stands after %d requests", old, got, requests.Load())
 		}
+	}
+}
+
+// The site ends each connection just as its second request comes.
+func TestARequestThatCrossesTheEndOfAnHTTP2ConnectionGoesOnANewOne(t *testing.T) {
+	for code, want := range map[http2.ErrCode]error{http2.ErrCodeNo: nil, http2.ErrCodeEnhanceYourCalm: ErrDropped} {
+		site := httptest.NewUnstartedServer(nil)
+		site.EnableHTTP2 = true
+		site.Config.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){"h2": func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
+			io.CopyN(io.Discard, conn, int64(len(http2.ClientPreface)))
+			frames := http2.NewFramer(conn, conn)
+			for frame, err := frames.ReadFrame(); err == nil; frame, err = frames.ReadFrame() {
+				if h := frame.Header(); h.Type == http2.FrameHeaders && h.StreamID == 1 {
+					frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: []byte{0x88}, EndHeaders: true, EndStream: true})
+				} else if h.Type == http2.FrameHeaders {
+					frames.WriteGoAway(1, code, nil)
+				}
+			}
+		}}
+		site.StartTLS()
+		t.Cleanup(site.Close)
+		client := newClient(t, Config{ConnectTo: []string{"*=" + site.Listener.Addr().String()}})
+		mustFetch(t, client, Request{URL: "https://a.test/"})
+		x, err := client.Do(t.Context(), Request{URL: "https://a.test/next"})
+		if !errors.Is(err, want) || err == nil && (x.Status != 200 || x.Protocol() != "h2") {
+			t.Errorf("after %v: got %v", code, err)
+		}
+		client.Close()
 	}
 }
 
