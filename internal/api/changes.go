@@ -21,7 +21,7 @@ const DefaultChanges, MostChanges = 100, 1000
 
 // Watch says which text of a collection's pages counts as a change. It applies to what was saved earlier too.
 type Watch struct {
-	Within string      `json:"within,omitzero" maxLength:"500" example:"main" doc:"A CSS selector. Only the text of these elements counts. A page that has none of them counts whole."`
+	Within string      `json:"within,omitzero" maxLength:"500" example:"main" doc:"A CSS selector. Only the text of these elements counts. Two captures are compared whole unless both have one."`
 	Ignore []string    `json:"ignore,omitzero" maxItems:"50" doc:"Regular expressions. A line of text in which one of them is found does not count."`
 	Sites  []SiteWatch `json:"sites,omitzero" maxItems:"200" doc:"Further settings for some sites or pages."`
 }
@@ -33,14 +33,9 @@ type SiteWatch struct {
 	Ignore []string `json:"ignore,omitzero" maxItems:"50" doc:"They add to the collection's."`
 }
 
-// IgnoreLike returns an entry for Watch.Ignore that finds a line, whatever numbers it has.
+// IgnoreLike returns an entry for Watch.Ignore that finds a line, whatever numbers it has. It does not find the line once any word of it is edited.
 func IgnoreLike(line string) string {
-	const mostRunes = 80
-	end := "$"
-	if runes := []rune(line); len(runes) > mostRunes {
-		line, end = string(runes[:mostRunes]), ""
-	}
-	return "^" + regexp.MustCompile(`\d+`).ReplaceAllLiteralString(regexp.QuoteMeta(line), `\d+`) + end
+	return "^" + regexp.MustCompile(`\d+`).ReplaceAllLiteralString(regexp.QuoteMeta(line), `\d+`) + "$"
 }
 
 // ChangeQuery selects a part of a collection's changes.

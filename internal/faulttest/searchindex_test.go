@@ -317,6 +317,9 @@ func TestAPageThatKillsWorkersCostsThreeOfThemAndOnlyItsOwnWords(t *testing.T) {
 		if found := n.find(searchNews + "lead"); deaths != 3 || found.Total != 2 || found.UnindexedCrawls != 0 || found.UnreadPages != 1 || strings.Contains(urlsOf(found), urls[1]) {
 			t.Errorf("after %d deaths: %+v", deaths, found)
 		}
+		n.net.SetHook(nil)
+		n.save("news", urls, "")
+		n.wantChanges("") // The page that was not read has not changed.
 	})
 }
 

@@ -306,3 +306,32 @@ func TestARetryGetsThePagesThatFailedBehindAWall(t *testing.T) {
 		}
 	}
 }
+
+func TestAPageDoesNotChangeBecauseOnlySomeCrawlsMeetItsNotice(t *testing.T) {
+	sites := &walledSites{shown: map[string]int{}}
+	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
+		sites.ServeHTTP(w, r)
+		sites.mu.Lock()
+		defer sites.mu.Unlock()
+		if _, refusal := r.Cookie("agreed"); refusal == nil && r.URL.Path == "/story/a" && sites.latest != "" {
+			fmt.Fprint(w, "<p>Corrected.")
+		}
+	})
+	c := web.Operator
+	if _, err := c.CreateCollection(t.Context(), api.CollectionRequest{Name: "news"}); err != nil {
+		t.Fatal(err)
+	}
+	for run, seed := range []string{"/", "/story/a", "/", "/story/a"} { // Only the seed meets the notice.
+		sites.mu.Lock()
+		sites.latest = map[bool]string{true: "a"}[run == 3]
+		sites.mu.Unlock()
+		request := localtest.Hasty("http://reload.test" + seed)
+		request.Collection, request.Scope.Kind = "news", new("host")
+		web.Finished(t, request)
+	}
+	localtest.AwaitIndex(t, c, "news")
+	list, err := c.Changes(t.Context(), "news", api.ChangeQuery{})
+	if all := list.Changes; err != nil || len(all) != 1 || all[0].URL != "http://reload.test/story/a" || all[0].WordsAdded != 1 || all[0].WordsRemoved != 0 {
+		t.Errorf("%+v, %v", list, err)
+	}
+}

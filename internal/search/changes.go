@@ -24,8 +24,8 @@ import (
 const (
 	// A call reads so many captures that may be changes, or its limit if that is more. It reads some at once.
 	mostSuspected, suspectedAtOnce = 20_000, 256
-	// usualPatience is how long it goes on reading them.
-	usualPatience = 2 * time.Second
+	// patience is how long it goes on reading them. It is half of what a call may take, since many programs follow no cursor.
+	patience = 5 * time.Second
 )
 
 // ChangeParams are those of api.ChangeQuery.
@@ -37,8 +37,7 @@ type ChangeParams struct {
 
 // A ChangeRequest is a list of changes that has been checked.
 type ChangeRequest struct {
-	Patience     time.Duration // after which the call returns what it has
-	WithoutWords bool          // do not count them
+	WithoutWords bool // do not count them
 	// Ready, unless it is nil, is told which crawls are unindexed. Its error ends the call before the main work.
 	Ready func([]UnindexedCrawl) error
 
@@ -71,7 +70,7 @@ var ago = regexp.MustCompile(`^(\d{1,4})([smhdw])$`)
 
 // Request fails with a *ParamError.
 func (p ChangeParams) Request(now time.Time) (r ChangeRequest, err error) {
-	r = ChangeRequest{Patience: usualPatience, kinds: []string{added, changed, gone, back}, crawl: p.Crawl, limit: p.Limit, after: place{millis: math.MaxInt64}}
+	r = ChangeRequest{kinds: []string{added, changed, gone, back}, crawl: p.Crawl, limit: p.Limit, after: place{millis: math.MaxInt64}}
 	if r.site, err = keysOf(p.Site); err != nil {
 		return r, &ParamError{"site", notASite}
 	}
@@ -123,7 +122,7 @@ func (e Engine) Changes(ctx context.Context, in Collection, r ChangeRequest, pay
 			return Changes{}, err
 		}
 		list, read := Changes{Unindexed: c.unindexed}, 0
-		patient, cancel := context.WithTimeout(ctx, r.Patience)
+		patient, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		for read < len(suspects) && len(list.Changes) < r.limit && (read == 0 || patient.Err() == nil) {
 			some, err := c.changesAt(patient, r, suspects[read:min(len(suspects), read+min(max(r.limit, read), suspectedAtOnce))])
@@ -162,7 +161,7 @@ func (c *comparer) changesAt(ctx context.Context, r ChangeRequest, places []susp
 		end := sort.Search(len(history), func(i int) bool { return at.compare(place{history[i].millis, at.page, history[i].id()}) > 0 })
 		reads.Go(func() (err error) {
 			if err = c.pay(reading, cost); err == nil {
-				changes[i], err = c.wanted(reading, r, history[:end], at.trail)
+				changes[i], err = c.wanted(reading, r, history, end-1, at.trail)
 			}
 			isDone[i] = err == nil
 			return err
@@ -175,14 +174,20 @@ func (c *comparer) changesAt(ctx context.Context, r ChangeRequest, places []susp
 }
 
 // wanted is changeAt for a request.
-func (c *comparer) wanted(ctx context.Context, r ChangeRequest, history []sighting, t trail) (Change, error) {
-	change, err := c.changeAt(ctx, history)
+func (c *comparer) wanted(ctx context.Context, r ChangeRequest, history []sighting, at int, t trail) (Change, error) {
+	change, err := c.changeAt(ctx, history, at)
 	if err == nil && change.Kind == "" {
 		c.cleared.Put(t, true, trailBytes)
 	}
 	if err != nil || !slices.Contains(r.kinds, change.Kind) {
 		return Change{}, err
-	} else if r.WithoutWords {
+	}
+	defer func() { // A long list must not hold on to its texts.
+		if change.After.counts = nil; change.Before != nil {
+			change.Before.counts = nil
+		}
+	}()
+	if r.WithoutWords {
 		return change, nil
 	}
 	before, after, err := c.texts(ctx, change.Before, change.After, false)

@@ -1,28 +1,21 @@
 package search
 
-// This file decides whether a capture is a change, and which text of it counts.
+// This file decides whether a capture is a change.
 
 import (
 	"cmp"
 	"context"
 	"hash/maphash"
-	"io"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/harborlight/fairshare/internal/archive/built"
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/search/segment"
-	"github.com/harborlight/fairshare/internal/search/worddiff"
 	"github.com/harborlight/fairshare/internal/search/words"
-	"github.com/harborlight/fairshare/internal/store"
-	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/sys/lru"
-	"github.com/harborlight/fairshare/internal/web/pagetext"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -50,7 +43,19 @@ type Side struct {
 
 	sighting
 	stored *wire.PageVersion
+	counts *text // nil until it is needed
 }
+
+// request is the same for a page and for the page behind its notice. Which pages of a site meet the notice differs from crawl to crawl.
+func (s *Side) request() string {
+	if s.IsBehindNotice() {
+		return s.URL
+	}
+	return s.Name()
+}
+
+// isCut is true if the end of the capture, or of its text, is missing.
+func (s *Side) isCut() bool { return s.Truncated != "" || s.stored.Unread }
 
 // A Change is a capture whose text differs from that of its page's capture before.
 type Change struct {
@@ -113,7 +118,7 @@ func (c *comparer) last(ctx context.Context, earlier []sighting, later *Side, wa
 	for i, reads := len(earlier)-1, 0; i >= 0 && reads < mostLookedBack; i-- {
 		if !wanted(earlier[i]) {
 			continue
-		} else if side, err := c.read(ctx, earlier[i]); err != nil || side.Name() == later.Name() {
+		} else if side, err := c.read(ctx, earlier[i]); err != nil || side.request() == later.request() {
 			return side, err
 		}
 		reads++
@@ -121,14 +126,31 @@ func (c *comparer) last(ctx context.Context, earlier []sighting, later *Side, wa
 	return nil, nil
 }
 
-// changeAt returns the change that the last of some sightings is, without its words. Its Kind is empty if there is none.
+// isNotice reports whether a capture's crawl has later got another page behind it.
+func (c *comparer) isNotice(ctx context.Context, s *Side, later []sighting) (bool, error) {
+	for _, next := range later[:min(len(later), mostLookedBack)] {
+		if next.member().Crawl != s.Crawl || next.id() == s.id() || s.IsImported() {
+			continue
+		} else if side, err := c.read(ctx, next); err != nil || side.IsBehindNotice() {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// changeAt returns the change that one of a page's sightings is, without its words. Its Kind is empty if there is none.
 //
 // A site shows a reader who is signed in other pages than a stranger. So a capture is compared with its like, if the page has any.
-func (c *comparer) changeAt(ctx context.Context, history []sighting) (_ Change, err error) {
-	earlier := history[:len(history)-1]
-	after, err := c.read(ctx, history[len(history)-1])
+func (c *comparer) changeAt(ctx context.Context, history []sighting, at int) (_ Change, err error) {
+	earlier := history[:at]
+	after, err := c.read(ctx, history[at])
 	if err != nil || after.Method != "" {
 		return Change{}, err
+	} else if isNotice, err := c.isNotice(ctx, after, history[at+1:]); isNotice || err != nil {
+		return Change{}, err
+	}
+	if after.IsBehindNotice() {
+		earlier = slices.DeleteFunc(slices.Clone(earlier), func(s sighting) bool { return s.member().Crawl == after.Crawl })
 	}
 	isLike := func(s sighting) bool { return s.isSignedIn() == after.isSignedIn() }
 	if !slices.ContainsFunc(earlier, isLike) {
@@ -138,7 +160,7 @@ func (c *comparer) changeAt(ctx context.Context, history []sighting) (_ Change, 
 	switch {
 	case err != nil:
 	case before == nil:
-		if !after.IsGone && !after.IsApart() && after.findsNewPages() {
+		if !after.IsGone && after.request() == after.URL && after.findsNewPages() {
 			return Change{Kind: added, After: after}, nil
 		}
 	case after.IsGone:
@@ -160,112 +182,49 @@ func (c *comparer) changeAt(ctx context.Context, history []sighting) (_ Change, 
 
 // differing returns the earlier capture from which a later differs, or nil.
 //
-// The browser may run a page in one crawl and not in the next. So what scripts have built is compared only with what they last built.
+// A capture may lack some of its page: it was cut short, or the browser did not run it.
+// Two captures are compared in what both have, and the rest of the later with the last capture that has it.
 func (c *comparer) differing(ctx context.Context, earlier []sighting, isLike func(sighting) bool, before, after *Side) (*Side, error) {
-	if string(before.stored.TextHash) == string(after.stored.TextHash) {
+	if string(before.stored.TextHash) == string(after.stored.TextHash) && !before.isCut() {
 		return nil, nil
 	}
 	now, err := c.textOf(ctx, after)
 	if err != nil {
 		return nil, err
 	}
-	then, err := c.textOf(ctx, before)
-	if err != nil {
-		return nil, err
-	} else if before.Digest != after.Digest || after.Digest == "" { // The text of the same PDF may have been cut for its cost.
-		if same, err := c.haveSameWords(ctx, then.source, now.source); !same {
-			return before, err
-		}
-	}
-	unbuilt := map[uint64]bool{}
-	for now.hasBuilt && !then.hasBuilt {
-		unbuilt[before.id()] = true
-		if before, err = c.last(ctx, earlier, after, func(s sighting) bool { return isLike(s) && !s.isGone() && !unbuilt[s.id()] }); before == nil || len(unbuilt) == mostLookedBack {
-			return nil, err
-		} else if then, err = c.textOf(ctx, before); err != nil {
+	passed, agreed := map[uint64]bool{}, 0 // so many of its first words are known to be no change
+	for sourceIsOpen, builtIsOpen := true, now.hasBuilt; before != nil && len(passed) < mostLookedBack; {
+		then, err := c.textOf(ctx, before)
+		if err != nil {
 			return nil, err
 		}
-	}
-	if !now.hasBuilt {
-		return nil, nil
-	} else if same, err := c.haveSameWords(ctx, then.built, now.built); !same {
-		return before, err
+		var isSame bool
+		if err := c.compute(ctx, func() {
+			switch {
+			case !sourceIsOpen || before.Digest == after.Digest && after.Digest != "":
+				isSame = true
+			case agreed > 0:
+				isSame = then.isCut || hasRest(then, now, agreed)
+			default:
+				a, b := sources(then, now)
+				if isSame = haveSameWords(a, b); then.isCut {
+					agreed = len(wordsOf(b))
+				}
+			}
+			isSame = isSame && (!builtIsOpen || !then.hasBuilt || haveSameWords(then.built, now.built))
+		}); err != nil {
+			return nil, err
+		} else if !isSame {
+			return before, nil
+		}
+		sourceIsOpen = sourceIsOpen && then.isCut && (!now.isCut || len(then.source) < len(now.source))
+		if builtIsOpen = builtIsOpen && !then.hasBuilt; !sourceIsOpen && !builtIsOpen {
+			break
+		}
+		passed[before.id()] = true
+		if before, err = c.last(ctx, earlier, after, func(s sighting) bool { return isLike(s) && !s.isGone() && !passed[s.id()] }); err != nil {
+			return nil, err
+		}
 	}
 	return nil, nil
-}
-
-// A text is what counts of a capture's source, and of the lines that its scripts have built.
-type text struct {
-	source, built string
-	hasBuilt      bool // also if all of that is ignored
-}
-
-func (c *comparer) textOf(ctx context.Context, s *Side) (t text, err error) {
-	if s == nil || s.IsGone {
-		return t, nil
-	}
-	whole, err := s.in.Text(ctx, int(s.version))
-	if err != nil {
-		return t, err
-	}
-	split := len(whole) - int(s.stored.GetBuiltBytes())
-	t.source, t.built = strings.TrimSuffix(whole[:split], "\n"), whole[split:]
-	r, cost := c.watch.ruleFor(s.URL), textCost
-	var body segment.Body
-	var hasBody bool
-	if segment.Kind(s.stored.Kind) == segment.HTML && (r.within != nil || s.stored.BuiltBytes == nil) {
-		size := min(max(s.Length, s.Payload("").Length), segment.RecordLimit(segment.HTML))
-		if err := c.inHand.Acquire(ctx, size); err != nil {
-			return t, err
-		}
-		defer c.inHand.Release(size)
-		body, hasBody, err = c.bodies.Of(ctx, &s.Capture)
-		if cost += recordCost; pack.IsDamage(err) || store.ColdObject(err) != "" {
-			hasBody = false // The index's whole text must do.
-		} else if err != nil {
-			return t, err
-		}
-	}
-	if stop := c.compute(ctx, func() {
-		if hasBody && s.stored.BuiltBytes == nil {
-			t.source = body.Text(pagetext.Of)
-			t.built = built.Beyond(t.source, whole, built.MaxBytes)
-		}
-		if hasBody && r.within != nil {
-			t.source = body.Text(func(response io.Reader) string {
-				page, _ := pagetext.Saved(ctx, response, pagetext.Options{Part: r.within}) // Only PDFs can fail.
-				return page.Text
-			})
-		}
-		t.hasBuilt = t.built != ""
-		t.source, t.built = r.counted(ctx, t.source), r.counted(ctx, t.built)
-	}); stop != nil {
-		return t, stop
-	}
-	return t, c.pay(ctx, cost)
-}
-
-// haveSameWords is true however the words are spread over lines.
-func (c *comparer) haveSameWords(ctx context.Context, a, b string) (same bool, _ error) {
-	words := func(text string) (all []string) {
-		for _, word := range worddiff.Words(text) {
-			all = append(all, word)
-		}
-		return all
-	}
-	err := c.compute(ctx, func() { same = a == b || slices.Equal(words(a), words(b)) })
-	return same, err
-}
-
-// texts returns what counts of two captures. What scripts have built is left out if only one of two pages has any.
-func (c *comparer) texts(ctx context.Context, before, after *Side, withAllBuilt bool) (_, _ string, err error) {
-	then, err := c.textOf(ctx, before)
-	if err != nil {
-		return "", "", err
-	}
-	now, err := c.textOf(ctx, after)
-	if then.hasBuilt != now.hasBuilt && before != nil && !before.IsGone && !after.IsGone && !withAllBuilt {
-		then.built, now.built = "", ""
-	}
-	return built.Join(then.source, then.built), built.Join(now.source, now.built), err
 }

@@ -112,10 +112,10 @@ func (e Engine) Diff(ctx context.Context, in Collection, p DiffParams, pay words
 // lastChange returns the captures around the last change of a history. If it finds none in time, it returns the last two.
 func (c *comparer) lastChange(ctx context.Context, history []sighting) (before, after *Side, err error) {
 	last := len(history) - 1
-	for i, began := last, time.Now(); i > 0 && time.Since(began) < usualPatience; i-- {
+	for i, began := last, time.Now(); i > 0 && time.Since(began) < patience; i-- {
 		if history[i].id() == history[i-1].id() {
 			continue
-		} else if change, err := c.changeAt(ctx, history[:i+1]); err != nil || change.Kind != "" {
+		} else if change, err := c.changeAt(ctx, history, i); err != nil || change.Kind != "" {
 			return change.Before, change.After, err
 		}
 	}

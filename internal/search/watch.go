@@ -106,9 +106,9 @@ func parseWatch(rules []*wire.WatchRule) (*watch, error) {
 }
 
 func parsePattern(text string, room int) (_ *regexp.Regexp, instructions int, _ error) {
-	const mostBytes = 500
+	const mostBytes = 1000
 	if len(text) > mostBytes {
-		return nil, 0, fmt.Errorf("a pattern may have %d bytes", mostBytes)
+		return nil, 0, fmt.Errorf("a pattern may have %d bytes. One for only the start of a longer line also hides each edit to the rest of that line", mostBytes)
 	}
 	parsed, err := syntax.Parse(text, syntax.Perl)
 	if err != nil {

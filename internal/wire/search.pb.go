@@ -253,6 +253,7 @@ type PageVersion struct {
 	Kind          uint32                 `protobuf:"varint,4,opt,name=kind,proto3" json:"kind,omitempty"`                                     // a segment.Kind
 	TextHash      []byte                 `protobuf:"bytes,5,opt,name=text_hash,json=textHash,proto3" json:"text_hash,omitempty"`              // the start of its text's SHA-256
 	BuiltBytes    *int64                 `protobuf:"varint,6,opt,name=built_bytes,json=builtBytes,proto3,oneof" json:"built_bytes,omitempty"` // how much of the end of its text scripts have added. Format 13 did not say
+	Unread        bool                   `protobuf:"varint,7,opt,name=unread,proto3" json:"unread,omitempty"`                                 // its text lacks its end, or is empty, as counted in Portion.unread
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -327,6 +328,13 @@ func (x *PageVersion) GetBuiltBytes() int64 {
 		return *x.BuiltBytes
 	}
 	return 0
+}
+
+func (x *PageVersion) GetUnread() bool {
+	if x != nil {
+		return x.Unread
+	}
+	return false
 }
 
 // SearchJob asks a worker for a segment: of one portion, or of other segments.
@@ -653,7 +661,7 @@ const file_search_proto_rawDesc = "" +
 	"\x06unread\x18\xf1\x01 \x01(\x03R\x06unread\x12$\n" +
 	"\rbeside_damage\x18\xf2\x01 \x01(\bR\fbesideDamage\x12\x16\n" +
 	"\x06source\x18\a \x01(\tR\x06source\x12\x10\n" +
-	"\x03odd\x18\b \x01(\bR\x03odd\"\xac\x01\n" +
+	"\x03odd\x18\b \x01(\bR\x03odd\"\xc4\x01\n" +
 	"\vPageVersion\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x14\n" +
@@ -661,7 +669,8 @@ const file_search_proto_rawDesc = "" +
 	"\x04kind\x18\x04 \x01(\rR\x04kind\x12\x1b\n" +
 	"\ttext_hash\x18\x05 \x01(\fR\btextHash\x12$\n" +
 	"\vbuilt_bytes\x18\x06 \x01(\x03H\x00R\n" +
-	"builtBytes\x88\x01\x01B\x0e\n" +
+	"builtBytes\x88\x01\x01\x12\x16\n" +
+	"\x06unread\x18\a \x01(\bR\x06unreadB\x0e\n" +
 	"\f_built_bytes\"\xcb\x02\n" +
 	"\tSearchJob\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +

@@ -12,6 +12,7 @@ import (
 	"encoding/xml"
 	"fmt"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -21,12 +22,8 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-const (
-	// mostInFile is how many changes a CSV file has at most.
-	mostInFile = 20_000
-	// filePatience is for a list whose reader is unlikely to follow a cursor.
-	filePatience = 5 * time.Second
-)
+// mostInFile is how many changes a CSV file has at most.
+const mostInFile = 20_000
 
 // A ChangeCall asks for a list of changes in some format. Its errors are of the type *search.ParamError.
 type ChangeCall struct {
@@ -47,9 +44,7 @@ func (c ChangeCall) Request() (search.ChangeRequest, error) {
 		params.Limit = mostInFile
 	}
 	request, err := params.Request(time.Now())
-	if c.Format == "csv" || c.Format == "atom" {
-		request.Patience = filePatience
-	} else if c.Format != "" && c.Format != "json" {
+	if !slices.Contains([]string{"", "json", "atom", "csv"}, c.Format) {
 		err = &search.ParamError{Name: "format", Message: "not json, atom or csv"}
 	}
 	return request, err

@@ -115,6 +115,8 @@ func diffQueryOf(asked url.Values) (api.DiffQuery, error) {
 }
 
 func (r *request) serveChanges(ctx context.Context) error {
+	api.FormatByAccept(r.Request)
+	r.reply.Header().Add("Vary", "accept")
 	query, err := changeQueryOf(r.URL.Query(), "format")
 	if err != nil {
 		return err

@@ -165,9 +165,7 @@ func (k *making) heldBytes() int64 {
 // So does any job for a PDF, which may take longer than a whole portion should.
 func (k *making) begin(ctx context.Context, pages *errgroup.Group, own *neighbours, e index.Entry, kind Kind) (err error) {
 	if kind == Gone || slices.Contains(k.job.Skip, e.Offset) {
-		if k.add(e, kind, "", "", built.Text{}); kind != Gone {
-			k.unread.Add(1)
-		}
+		k.add(e, kind, "", "", built.Text{}, kind != Gone)
 		return nil
 	}
 	weight := min(max(e.Length, e.Payload("").Length), bytesInHand)
@@ -220,7 +218,7 @@ func (k *making) readPage(ctx context.Context, e index.Entry, kind Kind, record 
 			e.Title = extract(record, nil, func(response io.Reader) string { return k.Title(e.URL, response) })
 		}
 		text := extract(record, original, func(response io.Reader) string { return k.Text(pausing{response, pause}) })
-		k.add(e, kind, text, source, added)
+		k.add(e, kind, text, source, added, false)
 	})
 	return nil
 }
@@ -242,10 +240,9 @@ func (k *making) readApart(ctx context.Context, e index.Entry, kind Kind, record
 	if kind == PDF || source != "" {
 		e.Title = cmp.Or(page.Title, e.Title)
 	}
-	if e.Title = cmp.Or(added.Title, e.Title); page.IsCut || kind == PDF && int64(max(len(record), len(original))) == RecordLimit(PDF) {
-		k.unread.Add(1)
-	}
-	k.Compute(func(func()) { k.add(e, kind, text, source, added) })
+	e.Title = cmp.Or(added.Title, e.Title)
+	isUnread := page.IsCut || kind == PDF && int64(max(len(record), len(original))) == RecordLimit(PDF)
+	k.Compute(func(func()) { k.add(e, kind, text, source, added, isUnread) })
 	return nil
 }
 
@@ -282,7 +279,7 @@ func (p pausing) Read(data []byte) (int, error) {
 }
 
 // add notes a capture. The source is the crawl that has its original, if it is an imported revisit.
-func (k *making) add(e index.Entry, kind Kind, text, source string, added built.Text) {
+func (k *making) add(e index.Entry, kind Kind, text, source string, added built.Text, isUnread bool) {
 	text, builtFrom := built.Join(text, added.Lines), added.Sources
 	referent, _, _ := e.Referent()
 	isOdd := weburl.Userinfo(e.URL) != "" || source != "" && referent != e.URL
@@ -290,8 +287,13 @@ func (k *making) add(e index.Entry, kind Kind, text, source string, added built.
 		e.Title = ""
 	}
 	textHash := sha256.Sum256([]byte(text))
-	v := &wire.PageVersion{Url: e.URL, Title: strings.ToValidUTF8(e.Title, "\uFFFD"), Kind: uint32(kind), TextHash: textHash[:hashBytes], BuiltBytes: new(int64(len(added.Lines)))}
-	hash := sha256.Sum256(fmt.Appendf(nil, "%q %q %d %x", e.ReplayURL(), v.Title, kind, v.TextHash))
+	v := &wire.PageVersion{Url: e.URL, Title: strings.ToValidUTF8(e.Title, "\uFFFD"), Kind: uint32(kind), TextHash: textHash[:hashBytes], BuiltBytes: new(int64(len(added.Lines))), Unread: isUnread}
+	facts := fmt.Appendf(nil, "%q %q %d %x", e.ReplayURL(), v.Title, kind, v.TextHash)
+	if isUnread {
+		k.unread.Add(1)
+		facts = append(facts, " unread"...)
+	}
+	hash := sha256.Sum256(facts)
 	v.Id = binary.BigEndian.Uint64(hash[:])
 	key := keyPrefix(&e) + string(hash[:hashBytes])
 

@@ -6,6 +6,7 @@ package worddiff
 
 import (
 	"iter"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -15,6 +16,9 @@ import (
 
 // passes bounds the work. One pass finds about a hundred differences, and leaves what lies between those as one.
 const passes = 20
+
+// mostLines bounds the rows, each of which takes hundreds of bytes. The last line has all the rest of a text.
+const mostLines = 20_000
 
 // A Diff is two texts side by side.
 type Diff struct {
@@ -75,7 +79,9 @@ func Compare(before, after string) (d Diff) {
 }
 
 func linesOf(text string) []string {
-	return strings.FieldsFunc(text, func(r rune) bool { return r == '\n' })
+	lines := strings.SplitN(text, "\n", mostLines)
+	lines[len(lines)-1] = strings.ReplaceAll(lines[len(lines)-1], "\n", " ")
+	return slices.DeleteFunc(lines, func(line string) bool { return line == "" })
 }
 
 // edits returns the runs of a that other runs replace in b. What only one of them has would use up the passes, so it is set aside first.

@@ -96,3 +96,10 @@ func TestGrowthOfDiffs(t *testing.T) {
 		Compare(text[:len(text)/2], text[len(text)/2:])
 	}}.Check(t)
 }
+
+func TestVeryManyLinesMakeABoundedNumberOfRows(t *testing.T) {
+	lines := strings.Repeat("x\n", 5*mostLines)
+	if d := Compare(lines+"old", lines+"new"); len(d.Rows) != mostLines || d.Added != 1 || d.Removed != 1 {
+		t.Errorf("%d rows, with %d words added and %d removed", len(d.Rows), d.Added, d.Removed)
+	}
+}

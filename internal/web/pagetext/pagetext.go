@@ -23,6 +23,7 @@ const plainType = "text/plain; charset=utf-8"
 type Page struct {
 	Title, Text string
 	IsCut       bool // It is a PDF that took too long to read.
+	IsPart      bool // The text is only that of Options.Part.
 }
 
 // Options say what Extract reads. With the zero value, that is all of HTML and plain text.
@@ -45,7 +46,7 @@ func Extract(ctx context.Context, content []byte, contentType string, o Options)
 		raw, err := o.ask(ctx, pdftext.Request{Content: content})
 		_, title := links.Text([]byte(strings.ReplaceAll(raw.Title, "\n", " ")), plainType)
 		_, text := links.Text([]byte(raw.Text), plainType)
-		return Page{title, text, raw.IsCut}, err
+		return Page{Title: title, Text: text, IsCut: raw.IsCut}, err
 	}
 	content = content[:min(len(content), maxPageBytes)]
 	if o.Apart {
@@ -55,7 +56,7 @@ func Extract(ctx context.Context, content []byte, contentType string, o Options)
 	if p.Title, p.Text = links.Text(content, contentType); o.Part != nil {
 		if page, isMarkup := links.Decode(content, contentType); isMarkup {
 			if text, found := o.Part.textIn(page); found {
-				p.Text = text
+				p.Text, p.IsPart = text, true
 			}
 		}
 	}

@@ -73,7 +73,7 @@ func TestAPartHasOnlyTheTextOfItsElements(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if got, err := Extract(t.Context(), []byte(page), "text/html", Options{Part: part}); err != nil || got != (Page{Title: "мир & more", Text: want}) {
+		if got, err := Extract(t.Context(), []byte(page), "text/html", Options{Part: part}); err != nil || got != (Page{Title: "мир & more", Text: want, IsPart: selector != "#absent"}) {
 			t.Errorf("%s gives %#v and %v, want %#v", selector, got, err, want)
 		}
 	}

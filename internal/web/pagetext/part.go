@@ -16,8 +16,8 @@ import (
 
 const (
 	maxSelectorBytes = 500
-	// matchingTime is for one page. Only a hostile page needs it, such as a million siblings for :nth-child.
-	matchingTime = 2 * time.Second
+	// matchingTime is for one page, with its tree. Only a hostile page needs it, such as a million siblings for :nth-child.
+	matchingTime = time.Second
 
 	// descendant and child are how cascadia writes those combinators.
 	descendant, child = "   ", " > "
@@ -65,14 +65,15 @@ func ParsePart(selector string) (*Part, error) {
 // progress says how many steps of a selector the ancestors of an element have taken, and how deep the last of those ancestors lies.
 type progress struct{ steps, depth int }
 
-// textIn begins a line for each element. It finds none in a page that is nested too deeply to have a tree, or takes too long.
+// textIn begins a line for each element. It finds none in a page that has no tree, or takes too long.
 func (p *Part) textIn(page []byte) (text string, found bool) {
-	root, err := html.ParseWithOptions(bytes.NewReader(page), html.ParseOptionEnableScripting(false))
+	until := time.Now().Add(matchingTime)
+	root, err := treeOf(page, until)
 	if err != nil {
 		return "", false
 	}
 	var markup bytes.Buffer
-	if !p.collect(&markup, root, 0, make([]progress, len(p.selectors)), time.Now().Add(matchingTime)) {
+	if !p.collect(&markup, root, 0, make([]progress, len(p.selectors)), until) {
 		return "", false
 	}
 	_, text = links.Text(markup.Bytes(), "text/html; charset=utf-8")

@@ -71,8 +71,7 @@ function pair(row, onIgnore) {
 
 // patternLike finds a line whatever its numbers, as api.IgnoreLike does.
 function patternLike(line) {
-  const letters = [...line];
-  return `^${letters.slice(0, 80).join("").replace(/[\\.+*?()|[\]{}^$]/g, "\\$&").replace(/\d+/g, "\\d+")}${letters.length > 80 ? "" : "$"}`;
+  return `^${line.replace(/[\\.+*?()|[\]{}^$]/g, "\\$&").replace(/\d+/g, "\\d+")}$`;
 }
 
 function ignoreLine(line, url, place, changed) {

@@ -110,6 +110,9 @@ func (router *Router) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if isPerson(r) {
 		w = &pageWriter{ResponseWriter: w, page: router.problemPage}
 	}
+	if strings.HasSuffix(r.URL.Path, "/changes") && strings.Count(r.URL.Path, "/") == 4 {
+		api.FormatByAccept(r)
+	}
 	// Bodies are JSON whatever they claim, so that a bare `curl -d` works. No
 	// cookie carries authority here, so a form on another site gains nothing.
 	r.Header.Set("Content-Type", "application/json")

@@ -34,7 +34,7 @@ func (s *Service) addChangeRoutes(r *httpapi.Router, shows httpapi.Shows) {
 type changesInput struct {
 	httpapi.CollectionPath
 	api.ChangeQuery
-	Format string `query:"format" enum:"json,atom,csv" doc:"Default json. Without limit and cursor, csv has the whole list."`
+	Format string `query:"format" enum:"json,atom,csv" doc:"Default json, or what the header Accept prefers. Without limit and cursor, csv has the whole list."`
 	httpapi.Address
 }
 

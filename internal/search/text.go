@@ -1,0 +1,148 @@
+package search
+
+// This file decides which text of two captures counts.
+
+import (
+	"context"
+	"io"
+	"math"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/harborlight/fairshare/internal/archive/built"
+	"github.com/harborlight/fairshare/internal/search/segment"
+	"github.com/harborlight/fairshare/internal/search/worddiff"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/web/pagetext"
+)
+
+// A text is what counts of a capture's source, of the part of it that the watch names, and of the lines that its scripts have built.
+type text struct {
+	source, part, built string
+	hasPart, hasBuilt   bool // also if all of that is ignored
+	isCut               bool
+}
+
+func (c *comparer) textOf(ctx context.Context, s *Side) (t text, err error) {
+	if s == nil || s.IsGone {
+		return text{hasPart: true}, nil
+	} else if s.counts != nil {
+		return *s.counts, nil
+	}
+	whole, err := s.in.Text(ctx, int(s.version))
+	if err != nil {
+		return t, err
+	}
+	split := len(whole) - int(s.stored.GetBuiltBytes())
+	t.source, t.built = strings.TrimSuffix(whole[:split], "\n"), whole[split:]
+	r, cost := c.watch.ruleFor(s.URL), textCost
+	var body segment.Body
+	var hasBody bool
+	if segment.Kind(s.stored.Kind) == segment.HTML && !s.stored.Unread && (r.within != nil || s.stored.BuiltBytes == nil) { // An unread page has ended a process.
+		size := min(max(s.Length, s.Payload("").Length), segment.RecordLimit(segment.HTML))
+		if err := c.inHand.Acquire(ctx, size); err != nil {
+			return t, err
+		}
+		defer c.inHand.Release(size)
+		body, hasBody, err = c.bodies.Of(ctx, &s.Capture)
+		if cost += recordCost; pack.IsDamage(err) || store.ColdObject(err) != "" {
+			hasBody = false // The index's whole text must do.
+		} else if err != nil {
+			return t, err
+		}
+	}
+	if stop := c.compute(ctx, func() {
+		if hasBody && s.stored.BuiltBytes == nil {
+			t.source = body.Text(pagetext.Of)
+			t.built = built.Beyond(t.source, whole, built.MaxBytes)
+		}
+		if hasBody && r.within != nil {
+			t.part = body.Text(func(response io.Reader) string {
+				page, _ := pagetext.Saved(ctx, response, pagetext.Options{Part: r.within}) // Only PDFs can fail.
+				t.hasPart = page.IsPart
+				return page.Text
+			})
+		}
+		t.hasBuilt, t.isCut = t.built != "", s.isCut()
+		t.source, t.part, t.built = r.counted(ctx, t.source), r.counted(ctx, t.part), r.counted(ctx, t.built)
+	}); stop != nil {
+		return t, stop
+	}
+	s.counts = &t
+	return t, c.pay(ctx, cost)
+}
+
+// parts returns the whole sources unless both have the part.
+func parts(then, now text) (before, after string) {
+	if then.hasPart && now.hasPart {
+		return then.part, now.part
+	}
+	return then.source, now.source
+}
+
+// hasRest reports whether an earlier text, which is whole, has what follows so many words of a later. Edits among those may have shifted the rest.
+func hasRest(then, now text, words int) bool {
+	before, after := parts(then, now)
+	later := wordsOf(firstWords(after, sureWords(after, now.isCut)))
+	all, rest := strings.Join(wordsOf(before), " "), strings.Join(later[min(words, len(later)):], " ")
+	return strings.HasSuffix(all, rest) || now.isCut && strings.Contains(all, rest)
+}
+
+// sources returns what can be compared of two sources: neither beyond where the other was cut.
+func sources(then, now text) (before, after string) {
+	before, after = parts(then, now)
+	if !then.isCut && !now.isCut {
+		return before, after
+	}
+	n := min(sureWords(before, then.isCut), sureWords(after, now.isCut))
+	return firstWords(before, n), firstWords(after, n)
+}
+
+// sureWords counts those of a cut text but for its last line, which may end anywhere.
+func sureWords(text string, isCut bool) int {
+	if !isCut {
+		return math.MaxInt
+	}
+	return len(wordsOf(text[:strings.LastIndexByte(text, '\n')+1]))
+}
+
+func firstWords(text string, n int) string {
+	for offset := range worddiff.Words(text) {
+		if n--; n < 0 {
+			return strings.TrimSpace(text[:offset])
+		}
+	}
+	return text
+}
+
+func wordsOf(text string) (all []string) {
+	for _, word := range worddiff.Words(text) {
+		all = append(all, word)
+	}
+	return all
+}
+
+// haveSameWords is true however the words are spread over lines, and their accents are encoded.
+func haveSameWords(a, b string) bool {
+	return a == b || slices.Equal(wordsOf(norm.NFC.String(a)), wordsOf(norm.NFC.String(b)))
+}
+
+// texts returns what counts of two captures, or else all that the watch leaves of them.
+// What scripts have built does not count if only one of two pages has any.
+func (c *comparer) texts(ctx context.Context, before, after *Side, isAll bool) (_, _ string, err error) {
+	then, err := c.textOf(ctx, before)
+	if err != nil {
+		return "", "", err
+	}
+	now, err := c.textOf(ctx, after)
+	if before == nil || before.IsGone || after.IsGone || isAll {
+		then.isCut, now.isCut = false, false
+	} else if then.hasBuilt != now.hasBuilt {
+		then.built, now.built = "", ""
+	}
+	a, b := sources(then, now)
+	return built.Join(a, then.built), built.Join(b, now.built), err
+}
