@@ -20,8 +20,13 @@ func TestACaptureThatWasCutShortIsComparedOnlyAsFarAsItGoes(t *testing.T) {
 			{"a", "y", "", ""}, {"a", "y", cut, ""}, {"a", "y", "", ""}, {"a", "z", cut, ""}, {"a", "z", "", "changed o0/ +1 -1"},
 			{"b", "z", cut, "changed o0/ +1 -1"}, {"c", "z", cut, "changed o0/ +1 -1"}, {"c", "z", "", ""}, {"c", "y", cut, ""}, {"d", "y", "", "changed o0/ +1 -1"},
 		} {
-			c := n.save("news", n.write(o, map[string]string{"/": run.first + strings.Repeat("<p>the levee holds", 3000) + "<p>" + run.last}), run.settings)
-			n.wantChanges("crawl="+c.ID, strings.FieldsFunc(run.want, func(rune) bool { return false })...)
+			page := run.first + strings.Repeat("<p>the levee holds", 3000) + "<p>" + run.last
+			c := n.save("news", n.write(o, map[string]string{"/": page, "/oneline": strings.ReplaceAll(page, "<p>", " ")}), run.settings)
+			if run.want == "" {
+				n.wantChanges("crawl=" + c.ID)
+			} else {
+				n.wantChanges("crawl="+c.ID, run.want, strings.Replace(run.want, "/", "/oneline", 1))
+			}
 		}
 	})
 }
@@ -33,11 +38,19 @@ func TestADamagedRecordMakesNoChangeOfAnIgnoredLineAndHidesNoEdit(t *testing.T) 
 		n.watchNews(`{"within": "main", "ignore": ["^Generated"]}`)
 		run := func(number int) api.Crawl {
 			const page = "menu<main>limit %d<p>Generated %d</main>"
-			return n.save("news", n.write(o, map[string]string{"/same": fmt.Sprintf(page, 0, number), "/edited": fmt.Sprintf(page, number, number)}), "")
+			texts := map[string]string{"/edited": fmt.Sprintf(page, number, number)}
+			for same := range 20 { // It takes seconds to be sure of each one's damage.
+				texts[fmt.Sprint("/", same)] = fmt.Sprintf(page, 0, number)
+			}
+			return n.save("news", n.write(o, texts), "")
 		}
 		first := run(1)
 		run(2)
 		n.loseUnseen("warc/" + first.ID)
+		n.call("GET /v1/collections/news", "", nil)
+		if answer := n.getOnce(n.api, changesOfNews); answer.Code != http.StatusOK || !strings.Contains(answer.Body.String(), `"next":null`) {
+			t.Errorf("the first call gets %d %s", answer.Code, answer.Body)
+		}
 		n.wantChanges("", "changed o0/edited +1 -1")
 	})
 }

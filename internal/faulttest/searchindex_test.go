@@ -275,7 +275,8 @@ func TestTextIsTheSameFromTheSearchIndexAsFromTheRecords(t *testing.T) {
 func TestAPageThatKillsWorkersCostsThreeOfThemAndOnlyItsOwnWords(t *testing.T) {
 	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
-		urls := n.write(n.open(outlet{}), map[string]string{"/a": "lead", "/b": "lead", "/c": "lead"})
+		o := n.open(outlet{})
+		urls := n.write(o, map[string]string{"/a": "lead", "/b": "lead", "/c": "lead"})
 		c := n.save("", urls, "")
 		var deadly int64
 		for line := range strings.Lines(n.ask(&n.api, "GET /v1/crawls/"+c.ID+"/text", "").Body.String()) {
@@ -318,7 +319,7 @@ func TestAPageThatKillsWorkersCostsThreeOfThemAndOnlyItsOwnWords(t *testing.T) {
 			t.Errorf("after %d deaths: %+v", deaths, found)
 		}
 		n.net.SetHook(nil)
-		n.save("news", urls, "")
+		n.save("news", n.write(o, map[string]string{"/b": "lead<!-- other bytes -->"}), "")
 		n.wantChanges("") // The page that was not read has not changed.
 	})
 }

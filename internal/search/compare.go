@@ -81,7 +81,8 @@ func (e Engine) comparerOf(ctx context.Context, c Collection, site []string, pay
 		return nil, err
 	}
 	h, err := e.historiesOf(ctx, c, site, pay, damaged)
-	return &comparer{h, w, segment.Bodies{Records: c.Captures.Records(ctx), Originals: c.Captures.Originals(nil)}, e.cleared, e.seed, make(chan struct{}, 1), semaphore.NewWeighted(bytesInHand)}, err
+	// It takes seconds to be sure of damage, so a call waits for that only once. Sound records are still read.
+	return &comparer{h, w, segment.Bodies{Records: c.Captures.Records(ctx).NeedingAll(), Originals: c.Captures.Originals(nil)}, e.cleared, e.seed, make(chan struct{}, 1), semaphore.NewWeighted(bytesInHand)}, err
 }
 
 // compute runs some work in its turn, and pays for it.

@@ -101,12 +101,16 @@ func sources(then, now text) (before, after string) {
 	return firstWords(before, n), firstWords(after, n)
 }
 
-// sureWords counts those of a cut text but for its last line, which may end anywhere.
+// sureWords counts those of a cut text but for its last line, which a pattern might ignore if it were whole.
 func sureWords(text string, isCut bool) int {
 	if !isCut {
 		return math.MaxInt
 	}
-	return len(wordsOf(text[:strings.LastIndexByte(text, '\n')+1]))
+	last := strings.LastIndexByte(text, '\n') + 1
+	if len(text)-last > lineStart { // The patterns have seen all that they would, so only its last word is in doubt.
+		return max(len(wordsOf(text))-1, 0)
+	}
+	return len(wordsOf(text[:last]))
 }
 
 func firstWords(text string, n int) string {

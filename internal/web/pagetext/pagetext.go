@@ -22,7 +22,7 @@ const plainType = "text/plain; charset=utf-8"
 // A Page is what a document says.
 type Page struct {
 	Title, Text string
-	IsCut       bool // It is a PDF that took too long to read.
+	IsCut       bool // It is a PDF that is too large, or took too long to read.
 	IsPart      bool // The text is only that of Options.Part.
 }
 
@@ -80,7 +80,9 @@ func Saved(ctx context.Context, response io.Reader, o Options) (Page, error) {
 	var wire bytes.Buffer
 	_, _ = wire.ReadFrom(io.LimitReader(response, int64(limit))) // What came before a failure still counts.
 	_, header, content := fetch.ParseSaved(wire.Bytes(), limit)
-	return Extract(ctx, content, strings.Join(header.Values("Content-Type"), ","), o)
+	page, err := Extract(ctx, content, strings.Join(header.Values("Content-Type"), ","), o)
+	page.IsCut = page.IsCut || o.PDFs != nil && max(wire.Len(), len(content)) >= limit && pdftext.IsPDF(content)
+	return page, err
 }
 
 // Of returns the text of an HTTP response that is HTML or plain text.

@@ -12,7 +12,9 @@ import (
 	"github.com/andybalholm/cascadia"
 	"golang.org/x/net/html"
 
+	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/web/links"
+	"github.com/harborlight/fairshare/internal/web/pdftext"
 )
 
 func of(fields, body string) string {
@@ -124,5 +126,17 @@ func TestAPartMatchesWhatCascadiaDoes(t *testing.T) {
 	part, _ := ParsePart("p, x" + strings.Repeat(" div", 50))
 	if got, _ := part.textIn([]byte(strings.Repeat("<div>a", 400) + "<p>end")); got != "end" {
 		t.Errorf("a selector that cascadia would never finish finds %q", got)
+	}
+}
+
+func TestAPDFOverTheLimitIsCut(t *testing.T) {
+	long.Only(t)
+	pdfs := pdftext.NewReader()
+	defer pdfs.Close()
+	for size, want := range map[int]bool{100: false, pdftext.MaxBytes: true} {
+		response := strings.NewReader("HTTP/1.1 200 OK\r\n\r\n%PDF-1.4\n%" + strings.Repeat("x", size))
+		if page, err := Saved(t.Context(), response, Options{PDFs: pdfs}); err != nil || page.IsCut != want {
+			t.Errorf("%d bytes give %+v and %v", size, page, err)
+		}
 	}
 }
