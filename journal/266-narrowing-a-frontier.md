@@ -22,6 +22,7 @@ Failures are stored by digests, so a half cannot tell its own. Both drop them, a
 
 ## What the tests found
 - The old half believed an answer of the root that did not yet know of the new half, and so told a render that nothing more would come. A half now ignores the totals until the root has adopted its first commit.
+- A part split before the root had ever adopted it. The root adopted the new half first, and a render looked for a page that the archive lacked. That was 4 of 200 runs of one seed, and none of 400 since a part offers to split only once it is adopted.
 - Bug 2520, which needs no split.
 
 A crawl that was whole may not have kept its links that are out of scope. If a seed moves after such a crawl has split, the part that hears of it mails all the others to read their pages again.

@@ -542,3 +542,20 @@ func TestConsentThatABrowserGivesAtAnotherPartsDomainReachesTheSite(t *testing.T
 		}
 	})
 }
+
+// The root could otherwise adopt the new half first, whose renders need the pages of the old one.
+func TestAPartDoesNotSplitBeforeTheRootHasAdoptedIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDividedBench(t, rand.New(rand.NewPCG(1, 1)), 1, func(s *crawl.Spec) { s.Seeds = numbered("http://s%d.test/", 100) })
+		d.start()
+		part := d.parts[0]
+		part.commit()
+		if d.callRoot(part); part.p.Demand(part.now).Divisible {
+			t.Error("it is divisible before the root has committed it")
+		}
+		d.commitRoot()
+		if d.callRoot(part); !part.p.Demand(part.now).Divisible {
+			t.Error("it is not divisible afterwards")
+		}
+	})
+}

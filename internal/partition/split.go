@@ -75,7 +75,9 @@ func stateOf(a *wire.Assignment, log []*wire.LogEntry) *wire.PartState {
 	return s
 }
 
-// isDivisible reports whether a split would give both halves work.
+// isDivisible reports whether a split would give both halves work. The root must know the partition with its present
+// buckets. It could otherwise adopt the new half first, whose renders and rereadings need the pages of the old one.
 func (p *commitLog) isDivisible() bool {
-	return p.half == frontier.NotSplit && p.committed.GetSequence() > 0 && p.post.Divisible()
+	isKnown := !p.isDivided() || !p.heard.IsZero()
+	return isKnown && p.committed.GetSequence() > 0 && p.post.Divisible()
 }
