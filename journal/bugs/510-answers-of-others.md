@@ -26,3 +26,4 @@ Two other ways lost. Doubting only errors, and responses like the one before, mi
 **Test.** `TestAfterASecondAnswerNoPageIsSavedWithAnothersContent` in `lab/e2e`. `TestAProxysOwnPageIsNeverTheSites` and `surplus_test.go` in `internal/web/fetch`. `TestASecondAnswerIsNoticedAlthoughTheSiteHangsUpWithoutItsLast` and `TestASecondAnswerIsNoticedAlthoughTheSiteThenStalls` are expected to fail.
 
 **Since then.** A surplus answer that comes after pages have stood gives a warning, and a retry fetches those pages. `keep_alive: false` prevents the rest ([entry 186](../186-trust-no-proxy-or-connection.md)).
+A site that offers HTTP/2 is now asked by that, and needs no check ([entry 294](../294-keep-connections-by-http2.md)).
