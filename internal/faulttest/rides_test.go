@@ -200,3 +200,32 @@ func TestOldDisksGiveAwayNoHostThatARiderIsAsking(t *testing.T) {
 		r.awaitCrawls() // The judge of politeness has the verdict.
 	})
 }
+
+// The lost worker has not ridden, so it can have no host that the inventory lacks.
+func TestAWorkerThatIsLostWithTheCoordinatorsHoldsUpNoNewCrawl(t *testing.T) {
+	t.Parallel()
+	const stopped, down = 10 * second, 4 * second
+	secondCrawl := func(r *run) {
+		first, late := r.users[0], r.users[1]
+		oneRoomyCrawl(300, 300*ms)(r)
+		r.users = []*user{first, late}
+		late.site, late.plan, late.arrival = r.web.sites[1], nil, stopped+down+100*ms
+		late.site.crawlDelay, late.site.retryAfter, late.site.latency = 0, 0, 20*ms
+		late.spec.Seeds, late.spec.Politeness.DelayMS = []string{late.site.url(0)}, 0
+	}
+	forWholeSeeds(t, 4, secondCrawl, func(r *run, _ *dice) {
+		r.sleep(stopped - r.now())
+		lost := r.holderOf(r.users[0])
+		lease := r.process(lost).lease.Load().(string)
+		r.during("the coordinators restart, and a worker is lost with them", func() {
+			defer r.impose(dropCalls(func(from, to, _ string) bool { return from == lost || to == lost }, true))()
+			r.restartCoordinators(down, r.kv.Disk)
+			for r.sleep(200 * ms); r.hasLease(lease) && r.sleep(10*ms); {
+			}
+			if !slices.ContainsFunc(r.web.requests(), func(q request) bool { return q.start > stopped+down && q.start < r.now()-100*ms }) {
+				r.breach("no request began before the lost worker's lease ended, at %v", r.now())
+			}
+		})
+		r.awaitCrawls()
+	})
+}

@@ -40,6 +40,10 @@ type inventory struct {
 	inherited map[uint32]taker
 	boundless bool // the ledger lists AnyHost, and no write is under way that ends that
 
+	// See Gate.InheritAcrossRestart.
+	doubted    []uint64
+	outlasting map[string]bool // the unheard leases that may be using a host which it lacks
+
 	size    int
 	freshAt instant
 
@@ -81,10 +85,33 @@ func (g *Gate) Inherit(hosts []uint64) {
 }
 
 // InheritAcrossRestart is Inherit for an inventory that the coordinators have found on their disks. Should those be old
-// copies, it may lack hosts. Putting copies back outlasts any lease but a starved worker's, so only a rest can be left at those: see Doubt.
-// Crawls with long rests therefore wait for every lease. Do not call it if a lease is starved, or may ride.
-func (g *Gate) InheritAcrossRestart(hosts []uint64) {
-	g.Inherit(append(slices.Clip(hosts), anyRest, anyLongRest))
+// copies, it may lack hosts. So the gate relies on it only once every lease has been heard or has ended, but for the stopped ones.
+// Their permits had run out by the time of Doubt, so they can have left only a rest. Crawls with long rests therefore wait for every lease.
+// It may be called at any time, but only once.
+func (g *Gate) InheritAcrossRestart(now time.Time, hosts []uint64, stopped []string) {
+	v := &g.inventory
+	v.doubted, v.outlasting = append(slices.Clip(hosts), anyRest, anyLongRest), map[string]bool{}
+	for lease, s := range g.sessions {
+		if s.unheard && !slices.Contains(stopped, lease) {
+			v.outlasting[lease] = true
+		}
+	}
+	g.now = g.clock.instant(now)
+	v.endDoubt(g)
+	g.settleTouched()
+}
+
+// endDoubt inherits the doubted inventory if only stopped leases are unheard. Until then the gate has neither granted nor written anything.
+func (v *inventory) endDoubt(g *Gate) {
+	if v.doubted == nil || len(v.outlasting) > 0 {
+		return
+	}
+	if g.unheard[anybody] > 0 {
+		g.Inherit(v.doubted)
+		g.touched = append(v.contested[anybody], g.touched...)
+		delete(v.contested, anybody)
+	}
+	v.doubted = nil
 }
 
 func (v *inventory) inherits(digest uint32) bool {
@@ -148,6 +175,8 @@ func (g *Gate) stopAwaiting(s *session) {
 	if g.unheard[anybody] == 0 {
 		g.provisional.allHeard()
 	}
+	delete(g.inventory.outlasting, s.lease)
+	g.inventory.endDoubt(g)
 }
 
 // mayHaveLostRest reports whether a lease that ended unknown to this gate may have asked the host.

@@ -135,12 +135,28 @@ func TestAfterARestartOnlyCrawlsWithLongRestsWaitForEveryLease(t *testing.T) {
 	for delay, waits := range map[time.Duration]bool{maxDoubtedRest: false, maxDoubtedRest + ms: true} {
 		r := newRig()
 		r.gate = New(r.now, 2, []string{"lease", "unheard"}, time.Time{})
-		r.gate.InheritAcrossRestart(nil)
+		r.gate.InheritAcrossRestart(r.now, nil, []string{"unheard"})
 		table := r.open("c", Policy{1, 1, delay})
 		table.Want(r.now, "a", 9, 0)
 		if r.sync(); (r.next(table) == nil) != waits {
 			t.Errorf("a crawl with a delay of %v waits: %v", delay, !waits)
 		}
+	}
+}
+
+func TestAfterARestartEveryHostWaitsForALeaseThatMayHaveRidden(t *testing.T) {
+	r := newRig()
+	r.gate = New(r.now, 2, []string{"lease", "stopped", "rider"}, time.Time{})
+	table := r.open("c", Policy{1, 1, 0})
+	table.Want(r.now, "a", 9, 0)
+	r.sync()
+	r.gate.InheritAcrossRestart(r.now, nil, []string{"stopped"})
+	if r.sync(); r.next(table) != nil || r.gate.InventoryDue() {
+		t.Fatal("the gate relies on its inventory while the rider is unheard")
+	}
+	r.gate.Handle(r.now, &wire.GateRequest{Lease: "rider", Epoch: 2, Sequence: 1, Complete: true})
+	if r.sync(); r.next(table) == nil {
+		t.Error("the host still waits, although only a stopped lease is unheard")
 	}
 }
 

@@ -28,6 +28,16 @@ func (l *Ledger) unvouched(ctx context.Context, moment time.Time, leases []strin
 	return leases
 }
 
+// StoppedByRestart returns leases whose permits had run out when the earlier epochs ended, if the coordinators' disks were swapped then.
+// Their workers give up all hosts at their next renewal.
+func (l *Ledger) StoppedByRestart(ctx context.Context) []string {
+	leases := View(l, (*rules.Workers).LapsedUnlessRiding)
+	if failpoint.On("inventory-outlasts-rides") {
+		return leases
+	}
+	return l.unvouched(ctx, View(l, (*rules.Workers).Reloaded), leases)
+}
+
 // AwaitRides returns once no worker begins requests on a jury's word without having heard of a change.
 // The change must have been written by then, and timing.ObeyedWithin must have passed since.
 func (l *Ledger) AwaitRides(ctx context.Context, written time.Time) error {

@@ -13,7 +13,6 @@ import (
 	"github.com/harborlight/fairshare/internal/gate"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
-	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/timing"
@@ -38,6 +37,7 @@ type gatekeeper struct {
 	ended        chan struct{} // closed with the term
 	inventoryDue wait.Signal
 	calls        gateCalls
+	found        *[]uint64 // the inventory on the disks from which the coordinators have just restarted, if any
 
 	mu       sync.Mutex
 	gate     *gate.Gate
@@ -48,9 +48,9 @@ type gatekeeper struct {
 
 // newGatekeeper must be given leases that were read after the term began.
 func newGatekeeper(l *ledger.Ledger, term *ledger.Term, leases []*wire.LeaseRecord, maxWidth int) *gatekeeper {
-	ids, starved := make([]string, len(leases)), false
+	ids := make([]string, len(leases))
 	for i, record := range leases {
-		ids[i], starved = record.Lease.Id, starved || record.Lease.Starved%2 == 1
+		ids[i] = record.Lease.Id
 	}
 	k := &gatekeeper{
 		ledger: l, term: term, timer: time.NewTimer(0), ended: make(chan struct{}), saved: make(chan struct{}),
@@ -64,10 +64,10 @@ func newGatekeeper(l *ledger.Ledger, term *ledger.Term, leases []*wire.LeaseReco
 		return ledger.Ask(l, (*rules.Crawls).FrozenUntil, crawl)
 	}
 	switch hosts, ok := ledger.Ask2(term.Ledger, (*rules.Hosts).Inherited, term.Term); {
-	case ok && !term.IsFirst():
+	case ok && term.IsFirst():
+		k.found = &hosts
+	case ok:
 		k.gate.Inherit(hosts)
-	case ok && !starved && (len(ledger.View(l, (*rules.Workers).Juries)) == 0 || failpoint.On("inventory-outlasts-rides")): // Otherwise a permit may have outlasted a change of disks, and every host waits for every lease.
-		k.gate.InheritAcrossRestart(hosts)
 	}
 	k.gate.Barriers.Earlier = ledger.View(l, (*rules.Workers).LastPulse) // This term has yet to pulse.
 	k.gate.Doubt(ledger.View(l, (*rules.Workers).Reloaded))
@@ -200,6 +200,13 @@ func (k *gatekeeper) run(ctx context.Context) error {
 	tasks.Go(func() error { return follow(ctx, k.updatePolicies) })
 	tasks.Go(func() error { return k.keepNotes(ctx) })
 	tasks.Go(func() error { return k.keepInventory(ctx) })
+	if k.found != nil {
+		tasks.Go(func() error {
+			stopped := k.ledger.StoppedByRestart(ctx)
+			k.do(func(now time.Time) { k.gate.InheritAcrossRestart(now, *k.found, stopped) })
+			return nil
+		})
+	}
 	for {
 		select {
 		case <-k.timer.C:

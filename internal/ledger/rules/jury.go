@@ -65,6 +65,18 @@ func (s *Workers) mayRide(lease *leaseState, now time.Time) bool {
 	return len(s.Juries()) > 0 && now.Sub(lease.heard) < timing.RideFor
 }
 
+// LapsedUnlessRiding returns the leases whose permits only a jury can have kept through a swap of the coordinators' disks.
+// That outlasts any lease but a starved worker's. One that has been renewed since may have ridden until then, whatever the jury says now.
+func (s *Workers) LapsedUnlessRiding() (leases []string) {
+	noJury := len(s.Juries()) == 0
+	for id, lease := range s.leases {
+		if !lease.isStarved() && (noJury || s.keys.stamps[keyRenewal+id].version == 0) {
+			leases = append(leases, id)
+		}
+	}
+	return leases
+}
+
 // Seized returns a time by which a crawl, or a part of it, was last taken from a lease that lived and did not let go.
 // That worker may have missed it, and ride. It is zero if there is no jury.
 func (s *Crawls) Seized(id string) (last time.Time) {

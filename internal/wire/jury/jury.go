@@ -11,6 +11,9 @@
 //  4. A juror that has restarted may have vouched until then.
 //  5. Workers hear of a jury only once the store has it, so that no restore loses it.
 //  6. The ledger also asks the former jury, for timing.RideFor after a change.
+//  7. Old disks may pass for good ones, and lack a rider's hosts. So after a restart the gate grants nothing while a lease is unheard
+//     that has been renewed since, or that the jury may have kept going until the restart.
+//  8. A worker whose ride has ended gives up its hosts when a restarted ledger renews its lease.
 //
 // The worker's side is worker/session/ride.go, and the ledger's is ledger/rides.go. See journal/286-a-jury-of-workers.md.
 package jury

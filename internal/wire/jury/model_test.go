@@ -1,6 +1,6 @@
 package jury
 
-// A model of one rider, six workers that may be jurors, and a ledger. It has the real quorums, memory and deadlines.
+// A model of one rider, six workers that may be jurors, a ledger and its gate. It has the real quorums, memory and deadlines.
 // Messages are late or lost, each way by itself. Jurors vouch whenever they like, and restart. The jury changes,
 // the store lags, and the ledger returns to what the store has.
 
@@ -38,6 +38,9 @@ type world struct {
 	jury                 []int
 	ttl                  time.Duration
 	obeys                bool
+	epoch                int
+	rode                 bool // since its last renewal
+	holds                bool // a host that the coordinators' disks do not list
 	mute, deaf           bool // its renewals are lost, or their answers
 
 	// The ledger.
@@ -46,6 +49,12 @@ type world struct {
 	changed, heard   time.Time
 	stopped          time.Time // when a stop was written
 	ended, confirmed bool
+	epochs           int
+	renewedInEpoch   bool
+	reloaded         time.Time // when the last epoch had ended, for the coordinator that renews
+
+	// The first gate after a swap of disks, which never hears the rider.
+	grants bool // it has given the rider's host to another
 }
 
 func newWorld(seed uint64, without string) *world {
@@ -97,7 +106,8 @@ func (w *world) renew() {
 		if w.down || w.ended {
 			return
 		}
-		w.heard = w.now
+		w.heard, w.renewedInEpoch = w.now, true
+		epoch, reloaded := w.epochs, w.reloaded
 		members, stopped := w.record.members, !w.stopped.IsZero()
 		if w.record != w.stored && w.keeps("only a jury that the store has") {
 			members = nil
@@ -107,7 +117,11 @@ func (w *world) renew() {
 		}
 		w.send(func() {
 			if w.obeys = w.obeys || stopped; sent.After(w.renewed) {
-				w.renewed, w.jury = sent, members
+				rideIsOver := w.rode && !w.now.Before(w.open) && w.keeps("a rider that has stopped gives up its hosts")
+				if epoch != w.epoch && (reloaded.After(w.open) || rideIsOver) {
+					w.holds = false
+				}
+				w.renewed, w.jury, w.epoch, w.rode = sent, members, epoch, false
 				w.begin, w.open = sent.Add(timing.BeginFor), latest(w.open, sent.Add(w.ttl-timing.ClockMargin))
 			}
 		})
@@ -147,7 +161,7 @@ func (w *world) prolong(sent, renewed time.Time) {
 	if !w.now.Before(w.open) && w.keeps("a permit that has run out stays so") {
 		return
 	}
-	w.open = latest(w.open, until)
+	w.open, w.rode = latest(w.open, until), true
 	if w.now.Before(w.begin) || !w.keeps("requests that have ceased to begin stay so") {
 		w.begin = latest(w.begin, until)
 	}
@@ -156,19 +170,19 @@ func (w *world) prolong(sent, renewed time.Time) {
 // judge is the ledger's look at the lease, and at a stop that the rider has not confirmed.
 func (w *world) judge() {
 	if heard := w.heard; w.now.Sub(heard) >= w.ttl {
-		w.afterRides("the jury is asked before a lease ends", "rider", heard, func() { w.ended = w.ended || w.heard == heard && !w.down })
+		w.afterRides("the jury is asked before a lease ends", "rider", heard, w.now, func() { w.ended = w.ended || w.heard == heard && !w.down })
 	}
 	if !w.stopped.IsZero() && w.now.Sub(w.stopped) >= timing.ObeyedWithin {
-		w.afterRides("the jury is asked before a stop is confirmed", Anybody, w.stopped, func() { w.confirmed = true })
+		w.afterRides("the jury is asked before a stop is confirmed", Anybody, w.stopped, w.now, func() { w.confirmed = true })
 	}
 }
 
-func (w *world) afterRides(rule, lease string, since time.Time, act func()) {
+func (w *world) afterRides(rule, lease string, since, moment time.Time, act func()) {
 	if w.now.Sub(since) >= timing.RideFor || !w.keeps(rule) {
 		act()
 		return
 	}
-	moment, juries := w.now, [][]int{w.record.members}
+	juries := [][]int{w.record.members}
 	if w.record.former != nil && w.keeps("the former jury is asked too") {
 		juries = append(juries, w.record.former)
 	}
@@ -214,6 +228,14 @@ func (w *world) restart() {
 		w.record = w.stored
 	}
 	w.down, w.heard, w.changed = false, w.now, w.now
+	w.epochs, w.reloaded, w.renewedInEpoch = w.epochs+1, w.now, false
+}
+
+// openGate is the first leader after a swap of disks. Its coordinator may have come back later than the one that renews.
+func (w *world) openGate() {
+	if !w.renewedInEpoch || !w.keeps("the gate waits for a lease that has been renewed") {
+		w.afterRides("the gate asks the jury", "rider", w.now, w.now, func() { w.grants = true })
+	}
 }
 
 func (w *world) disturb() {
@@ -296,6 +318,52 @@ func TestEachRuleIsNeeded(t *testing.T) {
 			}
 			t.Log("the first seed that fails:", found)
 		})
+	}
+}
+
+// hostsGivenTwice returns the seeds in which the gate gives away a host that the rider uses, and counts those in which it does not wait for the rider.
+func hostsGivenTwice(without string, most int) (found []uint64, unawaited int) {
+	for seed := uint64(0); seed < seeds && len(found) < most; seed++ {
+		w, clash := newWorld(seed, without), false
+		run := func(d time.Duration) {
+			for range d / tick {
+				if w.oneIn(8) {
+					w.vouches[w.IntN(workers)] = w.oneIn(2)
+				}
+				if w.oneIn(40) {
+					w.memories[w.IntN(workers)], w.lag = NewMemory(w.now), []int{1, 4, 16}[w.IntN(3)]
+				}
+				w.step()
+				clash = clash || w.grants && w.holds && w.now.Before(w.open)
+			}
+		}
+		run(2 * time.Second)
+		w.holds, w.down, w.vouches = true, true, [workers]bool{true, true, true, true, true, true}
+		run(timing.LeaseTTL + tick*time.Duration(w.IntN(40)))
+		w.restart()
+		w.mute, w.vouches = w.oneIn(2), [workers]bool{}
+		run(tick * time.Duration(w.IntN(40)))
+		w.openGate()
+		run(tick * time.Duration(w.IntN(10)))
+		w.mute = false
+		if run(3 * time.Second); clash {
+			found = append(found, seed)
+		} else if w.grants {
+			unawaited++
+		}
+	}
+	return found, unawaited
+}
+
+func TestOldDisksGiveAwayNoHostThatARiderUses(t *testing.T) {
+	t.Parallel()
+	if found, unawaited := hostsGivenTwice("", seeds); len(found) > 0 || unawaited < seeds/20 {
+		t.Errorf("the gate did not wait for the rider in %d of %d seeds, and these gave its host away: %v", unawaited, seeds, found)
+	}
+	for _, rule := range []string{"the gate asks the jury", "the gate waits for a lease that has been renewed", "a rider that has stopped gives up its hosts"} {
+		if found, _ := hostsGivenTwice(rule, 1); len(found) == 0 {
+			t.Errorf("no seed fails without the rule that %s", rule)
+		}
 	}
 }
 

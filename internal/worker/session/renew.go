@@ -175,7 +175,9 @@ func (s *Session) extend(r renewal, held Assignments) {
 	s.client.juror.turnedAway.Store(nil)
 	// A restored ledger cannot tell whether the lease had expired, and the gate had given its hosts to others.
 	formerEnded := time.Now().Add(-time.Duration(r.reply.FormerEndedMs) * time.Millisecond)
-	if r.reply.Epoch != earlier.reply.Epoch && formerEnded.After(s.permit.Leeway().Open) && !failpoint.On("no-surrender") {
+	// Likewise the new gate may have counted on the end of a ride, by another coordinator's clock.
+	lost := formerEnded.After(s.permit.Leeway().Open) || s.riddenOn.Load() == earlier && !s.permit.Valid()
+	if r.reply.Epoch != earlier.reply.Epoch && lost && !failpoint.On("no-surrender") {
 		s.gate.agent.Surrender(time.Now(), r.reply.LeaderEpoch)
 	}
 	if s.leader.learn(r.reply.LeaderAddress, r.reply.LeaderEpoch) {
