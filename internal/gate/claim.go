@@ -85,8 +85,8 @@ func (g *Gate) newClaim(t *remoteTable, l limits, r *wire.GateReport) *claim {
 	h.claims++
 	h.claimant = h.claimant.and(t.session.taker())
 	h.ongoing = h.ongoing || t.session.unheard && (r.Capped || len(r.Ends) > 0)
-	if r.Capped {
-		g.post(c) // An earlier gate's cap may have changed, or the delay for which it set a wait.
+	if r.Capped || r.Lent && (g.cap(h) != unlimited() || h.retryAt() > g.now) {
+		g.post(c) // An earlier gate may have ended before it passed on a cap or a wait, or a change to one.
 	}
 	if h.rotation != nil {
 		g.post(c) // Its table needs to know that the host is shared, to estimate its demand.

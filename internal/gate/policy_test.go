@@ -35,3 +35,26 @@ func TestAWildcardCapsEachHostBelowItsDomainUnlessANearerPolicyDoes(t *testing.T
 		}
 	}
 }
+
+// The earlier gate was told of the policy, but ended before it could pass that on.
+func TestANewGateCapsAGrantThatIsOlderThanTheHostsPolicy(t *testing.T) {
+	r := newRig()
+	table := r.open("c", Policy{1, 1, 0})
+	table.Want(r.now, "a", 99, 0)
+	r.sync()
+	r.finish(table, r.next(table), ms)
+	r.gate = New(r.now, 2, []string{"lease"}, time.Time{})
+	r.gate.SetHostPolicy(r.now, "a", HostPolicy{Connections: 1, Delay: time.Minute})
+	r.sync()
+	turns := 0
+	for range 30 {
+		r.pass(second)
+		if turn := r.next(table); turn != nil {
+			r.finish(table, turn, ms)
+			turns++
+		}
+	}
+	if turns > 1 {
+		t.Errorf("it had %d turns in 30 s", turns)
+	}
+}
