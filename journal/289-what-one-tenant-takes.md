@@ -10,12 +10,12 @@ A tenant submitted 270 crawls, each with 1,000 random seeds of 1 KB. The coordin
 | compress the seeds | Nothing for seeds that are random. Not built |
 | make the snapshot as a stream | It could save two of five copies, and only while a snapshot is made. Not built |
 | move every spec to the store | Each start would wait for the store, which a start has just ceased to do. Not built |
-| **seeds of over 256 KiB become a list** | All 270 crawls were taken, and the peak was 203 MiB, in one run |
-| **charge each copy** | It bounds what cannot become a list: patterns, seeds beside secrets, and many lists just under the limit. With a secret header, 55 such crawls were taken, and the peak was 415 MiB |
+| seeds of over 256 KiB become a list | All 270 crawls were taken, and the peak was 203 MiB, in one run. But a crawl that ends early loses its seeds, so this was [taken out](bugs/2711-long-seeds-lost-with-their-list.md) |
+| **charge each copy** | It bounds patterns and seeds alike. With a secret header, 55 such crawls were taken, and the peak was 415 MiB |
 
 A crawl's first KiB is charged once. Five times would refuse a full queue of 100,000 ordinary crawls. A schedule keeps its seeds as before, since its own bound is 32 MiB.
 
-`TestTenantCannotFillTheLedgerWithSuspendedCrawls` wanted 250 to 256 crawls of 1 MiB to fit. It now wants 50 to 52. `TestContractOfBounds` counts five times too, and its bulky crawl has a secret header, so that the seeds stay in the ledger.
+`TestTenantCannotFillTheLedgerWithSuspendedCrawls` wanted 250 to 256 crawls of 1 MiB to fit. It now wants 50 to 52. `TestContractOfBounds` counts five times too.
 
 ## Small suspended crawls
 A suspended crawl counts against no limit but the tenant's 256 MiB, where the smallest was charged under 2 KiB. So about 150,000 would fit. A tenant submitted and suspended crawls of one seed, in one run each:

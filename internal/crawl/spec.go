@@ -70,9 +70,6 @@ func (s *Spec) SharesCookies() bool { return s.Cookies != CookiesSeed }
 // on each worker that fetches for it. More than that go into a list in the store.
 const MaxInlineSeeds = 1000
 
-// MaxInlineSeedBytes bounds them likewise, if the crawl has no secrets. It has room for a thousand ordinary URLs twice over.
-const MaxInlineSeedBytes = 256 << 10
-
 // ScopeRules say which URLs belong to a crawl. Exclude wins over the rest.
 type ScopeRules struct {
 	Kind        string   `json:"kind"`

@@ -8,8 +8,8 @@ Status: mended
 
 **Cause.** Up to 1,000 seeds stayed in the ledger whatever their size. A tenant's 256 MiB there counted one copy of each spec. But a coordinator has one in its mirror, one in etcd's mapped file, one in raft's log, and more while it makes a snapshot. The heap was also allowed to grow to four times whatever was live.
 
-**Fix.** The heap grows by what the collector must scan, and a snapshot is read back as a stream. That left 1.1 GiB. Now seeds of over 256 KiB go to the store as a list, and whatever stays in the ledger is charged five times, beyond a crawl's first KiB. See [289](../289-what-one-tenant-takes.md).
+**Fix.** The heap grows by what the collector must scan, and a snapshot is read back as a stream. That left 1.1 GiB. Now what a crawl keeps in the ledger is charged five times, beyond a crawl's first KiB. See [289](../289-what-one-tenant-takes.md).
 
-**Cost.** The status of such a crawl shows only its first seed. A tenant can keep about 50 MiB of large settings where it could keep 256.
+**Cost.** A tenant can keep about 50 MiB of large settings where it could keep 256.
 
-**Test.** `TestLongSeedsStayOutOfTheLedgerUnlessSecretsNeedThem` in `internal/coordinator/server`, and `TestTenantCannotFillTheLedgerWithSuspendedCrawls` in `internal/ledger`.
+**Test.** `TestTenantCannotFillTheLedgerWithSuspendedCrawls` in `internal/ledger`.

@@ -30,10 +30,10 @@ func TestContractOfRemembering(t *testing.T) {
 	})
 }
 
-// bulky is a request of nearly the 1 MiB that a body may have. Without a secret, its seeds would go to the store.
+// bulky is a request of nearly the 1 MiB that a body may have. With more seeds, they would go to the store.
 func bulky(host string) string {
 	seeds, _ := json.Marshal(strings.Fields(numbered("http://"+host+"/%04d"+strings.Repeat("x", 1025-len(host)), 1000)))
-	return `{"headers": {"X-Key": "k"}, "seeds": ` + string(seeds) + "}"
+	return `{"seeds": ` + string(seeds) + "}"
 }
 
 // eachRate floods each kind of call, with more calls waiting than 10 s allow. Large JSON counts as many.

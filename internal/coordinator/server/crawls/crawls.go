@@ -136,7 +136,7 @@ func (s *Service) specOf(ctx context.Context, caller httpapi.Caller, r api.Crawl
 // this tenant has used before yields the crawl that it made then.
 func (s *Service) CreateCrawl(ctx context.Context, caller httpapi.Caller, spec crawl.Spec, idempotencyKey string) (api.Crawl, error) {
 	var c ledger.Crawl
-	err := s.prepare(ctx, caller, caller.Tenant, spec, hasBulkySeeds(spec), func(spec crawl.Spec, list string) (err error) {
+	err := s.prepare(ctx, caller, caller.Tenant, spec, func(spec crawl.Spec, list string) (err error) {
 		c, err = s.cfg.Ledger.SubmitListed(ctx, caller.Consistency, caller.Call, caller.Tenant, caller.Name, spec, list, idempotencyKey)
 		return err
 	})
@@ -155,22 +155,16 @@ func (s *Service) CreateCrawl(ctx context.Context, caller httpapi.Caller, spec c
 	return s.Answer(c, err)
 }
 
-// hasBulkySeeds reports whether a new crawl's seeds are too long for the ledger, and can go into a list.
-// Secrets need the seeds beside them, and a retry has made its own choice.
-func hasBulkySeeds(spec crawl.Spec) bool {
-	return rules.SeedBytes(spec.Seeds) > crawl.MaxInlineSeedBytes && !spec.HasSecrets() && !spec.IsRetry()
-}
-
-// prepare checks a spec's collection and base, and stores its seeds as a list if they are bulky, or too many for the ledger.
+// prepare checks a spec's collection and base, and stores its seeds as a list if they are too many for the ledger.
 // It then calls submit with the spec, and the list that has its seeds, if any.
-func (s *Service) prepare(ctx context.Context, caller httpapi.Caller, tenant string, spec crawl.Spec, bulky bool, submit func(spec crawl.Spec, list string) error) error {
+func (s *Service) prepare(ctx context.Context, caller httpapi.Caller, tenant string, spec crawl.Spec, submit func(spec crawl.Spec, list string) error) error {
 	if err := s.cfg.AdminRules.CheckPublishing(ctx, caller, tenant, spec.Collection); err != nil {
 		return err
 	}
 	if err := s.cfg.Catalog.At(caller.Consistency).CheckBase(ctx, tenant, spec.Base()); err != nil {
 		return err
 	}
-	if len(spec.Seeds) <= crawl.MaxInlineSeeds && !bulky {
+	if len(spec.Seeds) <= crawl.MaxInlineSeeds {
 		return submit(spec, spec.SeedList)
 	}
 	list, err := s.storeSeeds(ctx, caller.Call, tenant, linesOf(spec.Seeds), uploadTimeout)

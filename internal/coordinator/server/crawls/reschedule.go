@@ -49,7 +49,7 @@ func (s *Service) updateSchedule(ctx context.Context, caller httpapi.Caller, in 
 	if r := change.Crawl; r == nil {
 		err = write(crawl.Spec{}, "")
 	} else if err = s.cfg.Limiters.RunCheck(ctx, caller, func() error { return change.check(shown.Crawl) }); err == nil {
-		err = s.prepare(ctx, caller, shown.Tenant, r.Request().Spec(), false, write)
+		err = s.prepare(ctx, caller, shown.Tenant, r.Request().Spec(), write)
 	}
 	if err != nil && s.cfg.Ledger.HasScheduleChange(in.ID, change.caller.Key) { // What it named may have been deleted since.
 		schedule, err = ledger.Read(ctx, s.cfg.Ledger, caller.Consistency, func(state *rules.State) (ledger.Schedule, error) { return state.Schedules.Get(in.ID) })

@@ -68,7 +68,7 @@ func (s *Service) CreateSchedule(ctx context.Context, caller httpapi.Caller, r a
 	var schedule ledger.Schedule
 	spec, err := s.specOf(ctx, caller, r.Crawl)
 	if err == nil {
-		err = s.prepare(ctx, caller, caller.Tenant, spec, false, func(spec crawl.Spec, list string) (err error) {
+		err = s.prepare(ctx, caller, caller.Tenant, spec, func(spec crawl.Spec, list string) (err error) {
 			schedule, err = s.cfg.Ledger.CreateSchedule(ctx, caller.Call, caller.Tenant, spec, list, idempotencyKey, record, first)
 			return err
 		})
