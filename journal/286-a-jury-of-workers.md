@@ -63,7 +63,7 @@ It passes 3,000 seeds, of which 1,802 have a ride. Each of twelve variants witho
 **Workers do keep fetching, but the worst share has not measurably risen. The aim is missed:** one run of three reached 94%, as before.
 
 - **The gate's wait takes back about half of the gain.** One worker that is lost in a restart now holds up every new grant. That made a start of 2.7 s in 28602. The rule is needed: without it `TestOldDisksGiveAwayNoHostThatARiderIsAsking` breaks politeness in three seeds of three.
-  The gate could trust its inventory again as soon as the jury has been quiet about each unheard lease. That is not built.
+  [302](302-the-inventory-after-a-ride.md) has since narrowed that wait to workers that may have ridden.
 - **A ride can lower the worst share.** While nobody fetched, nobody was owed anything. Now riders deliver slots, and the crawls of a frozen worker, which cannot move without a ledger, are owed their part. We think that this cost two giants 2 points in 28602.
 - **Most of the loss was never in restarts.** Lost holders and loading under a new token cost the worst giants 3 to 4 points, with or without rides.
 - One restart of two coordinators in 28601 had no ride. A worker was frozen and another had a lossy link, so too few jurors may have vouched.

@@ -216,7 +216,7 @@ func (s *Crawls) Edit(t *Tx, id, key string, edit func(*crawl.Spec) error) error
 		return &BoundError{"limits.max_pages", fmt.Sprintf("%d pages are saved already", saved)}
 	}
 	record.Spec = encodeSpec(spec)
-	if err := s.footprints.checkCrawls(record.Tenant); err != nil && len(record.Spec) > len(c.record.Spec) {
+	if err := s.footprints.checkCrawls(record.Tenant); err != nil && len(record.Spec)/bytesPerCrawl > len(c.record.Spec)/bytesPerCrawl { // A longer number is no growth.
 		return err
 	}
 	s.collections.noteMoving(t, c, record)

@@ -3,6 +3,7 @@ package rules_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -20,6 +21,18 @@ func TestSmallSuspendedCrawlsAreChargedForTheirMemory(t *testing.T) {
 		t.Fatalf("after %d suspended crawls: %v", len(ids), err)
 	}
 	b.submit("museum")
+	edit := func(change func(*crawl.Spec)) (err error) {
+		b.do(func(s *rules.State, tx *rules.Tx) {
+			err = s.Crawls.Edit(tx, ids[0], "", func(spec *crawl.Spec) error { change(spec); return nil })
+		})
+		return err
+	}
+	if err := edit(func(spec *crawl.Spec) { spec.Politeness.DelayMS = 30_000 }); err != nil {
+		t.Errorf("it cannot slow a crawl down: %v", err)
+	}
+	if err := edit(func(spec *crawl.Spec) { spec.Scope.Exclude = []string{strings.Repeat("x", 1024)} }); !errors.Is(err, rules.ErrRefused) {
+		t.Errorf("it can add a KiB of settings: %v", err)
+	}
 	for _, id := range ids[:2] {
 		b.do(func(s *rules.State, tx *rules.Tx) { _ = s.Crawls.Cancel(tx, id) })
 	}
