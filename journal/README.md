@@ -264,6 +264,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 275 | [A backlog keeps claims](275-a-backlog-keeps-claims.md) |
 | 293 | [A record of the links and embeds that scripts add](293-what-else-scripts-add.md) |
 | 281 | [Changes are worked out when they are asked for](281-changes-are-never-stored.md) |
+| 300 | [An independent check of changes](300-a-check-of-changes.md) |
 | 294 | [Connections are kept by HTTP/2](294-keep-connections-by-http2.md) |
 | 295 | [Early commits, and the collector's pace](295-early-commits-and-the-collector.md) |
 
