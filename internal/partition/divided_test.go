@@ -559,3 +559,54 @@ func TestAPartDoesNotSplitBeforeTheRootHasAdoptedIt(t *testing.T) {
 		}
 	})
 }
+
+func TestALinkThatServesOnceIsSavedAlthoughItsRedirectSetsACookie(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDividedBench(t, rand.New(rand.NewPCG(1, 1)), 2, func(s *crawl.Spec) { s.Seeds = []string{homePage} })
+		d.start()
+		target, requests := "http://"+d.elsewhereThan(homePage)+"/get?ticket=7", 0
+		d.site = func(b *bench, terms *Terms, task *wire.Task) *wire.Result {
+			if task.Url == homePage {
+				return redirectIn(b, terms, task, 302, target, "PHPSESSID=8f14e45fceea167a; Path=/")
+			} else if task.Url == target {
+				requests++
+			}
+			return &wire.Result{Status: 200}
+		}
+		var breach error
+		if d.run(nil); d.archived()[target] != 1 {
+			t.Fatalf("it has saved %v", d.archived())
+		} else if requests > 1 {
+			breach = fmt.Errorf("it has saved the last of %d answers", requests)
+		}
+		knownbug.Shows(t, "2726", breach)
+	})
+}
+
+func TestACookieThatASeedGetsAtAnotherPartsDomainIsSentThere(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDividedBench(t, rand.New(rand.NewPCG(1, 1)), 2, func(s *crawl.Spec) { s.Seeds = []string{homePage} })
+		d.start()
+		other := "http://" + d.elsewhereThan(homePage)
+		var breach error
+		d.site = func(b *bench, terms *Terms, task *wire.Task) *wire.Result {
+			switch {
+			case task.Url == other+"/check?to=h0.test":
+				return redirectIn(b, terms, task, 302, homePage+"welcome", "there=1; Path=/")
+			case task.Url == homePage+"welcome":
+				return redirectIn(b, terms, task, 302, homePage, "seen=1; Path=/")
+			case task.Url == homePage && cookieOf(task, "seen") == "":
+				return redirectIn(b, terms, task, 302, other+"/check?to=h0.test")
+			case task.Url == homePage:
+				return search(terms, EntryOf(task), []edge{{other + "/logo.png", crawl.HopEmbed}})
+			case task.Url == other+"/logo.png" && cookieOf(task, "there") == "":
+				breach = fmt.Errorf("%s is asked for without its cookie", task.Url)
+			}
+			return &wire.Result{Status: 200}
+		}
+		if d.run(nil); d.archived()[other+"/logo.png"] != 1 {
+			t.Fatalf("it has saved %v", d.archived())
+		}
+		knownbug.Shows(t, "2727", breach)
+	})
+}
