@@ -47,6 +47,10 @@ One second of a crawl with 64 parts, each of which has mail for all 1,024 bucket
 ## How it is tested
 `partition/root` runs the real root against toy parts, with crashes, stale holders, lost and reordered messages, splits, restores and a moving `max_pages`. We broke nine of its rules in turn, and 300 seeds noticed eight. They did not notice a root that confirms mail by cursors which it has not committed. That is probably harmless, since a new root hears from every part before it finishes. The rule stays, as the model has it.
 
+    FAIRSHARE_SEEDS=4000 go test ./internal/faulttest -run ForDividedCrawlsThroughAStorm -timeout 1h
+
+That runs 1,000 storms, and all passed in 13 minutes on five cores. In 571 the crawls had 1, 2, 3 or 5 parts. In the other 429 they were split at random, which made 1,721 parts.
+
 `FAIRSHARE_PARTS=3` and `FAIRSHARE_SPLITS=1` run all of `internal/faulttest` with divided crawls. The tests that call `forWholeSeeds` stay undivided. They are about what a divided crawl does otherwise:
 
 - Its first page under `max_pages` needs a commit of the part and one of the root, so it does not start while the store is away.
@@ -54,3 +58,5 @@ One second of a crawl with 64 parts, each of which has mail for all 1,024 bucket
 - Its holders never go on through a restart of the coordinators. They load their heads again, which took 2 s in one run.
 - Its own head has no standby and no frontier, and its root's worker may only be a borrower. Those tests look at that head and that worker.
 - It gets no holders after a cancel.
+
+Two more tests can fail with `FAIRSHARE_SPLITS=1`, by what a split costs. `TestAPageIsLoadedOnceHoweverOftenItWaits` counts the loads that a hand-over repeats. `TestCrawlOfADeadSeedEndsOnAnIdleCluster` ended 13 s late once, when a split began its hosts' patience again.

@@ -255,3 +255,17 @@ func TestAnOutageOfOnePartUsesUpNoneOfMaxSeconds(t *testing.T) {
 		r.awaitCrawls()
 	})
 }
+
+func TestACrawlThatMayNotBeSplitKeepsItsHolder(t *testing.T) {
+	t.Parallel()
+	limitSlots := func(r *run) {
+		oneSlowGiant(r)
+		r.users[0].site.pages, r.users[0].spec.Limits.MaxSlots = 600, new(3)
+	}
+	forDividedSeeds(t, 1, []division{{splits: true}}, limitSlots, func(r *run, _ *dice) {
+		r.awaitCrawls()
+		if n := strings.Count(r.trace.String(), "ending=RELEASE"); n > 0 {
+			r.breach("it was handed over %d times", n)
+		}
+	})
+}
