@@ -29,7 +29,7 @@ func (p *jars) keepConsent(now time.Time, set cookies.List) {
 			continue
 		}
 		encoded, _ := proto.Marshal(c) // Cookies are UTF-8.
-		p.consents = append(p.consents, &wire.Parcel{Bucket: p.post.BucketOf(site), Consent: encoded})
+		p.news = append(p.news, &wire.Parcel{Bucket: p.post.BucketOf(site), Consent: encoded})
 	}
 	p.trimCookies(before)
 }

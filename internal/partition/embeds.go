@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"net/http"
 	"strings"
 	"time"
@@ -33,15 +34,15 @@ func (p *hosts) tellGate(now time.Time, host string, end *wire.VisitEnd) {
 // noteEmbed reports a URL that was fetched, that waits, or that robots.txt forbids, if it is an embed.
 //
 // An embed may have been found in another embed, as a font is in a third party's stylesheet. It
-// still counts for the page, so the partition remembers whose page last embedded each host.
-func (p *hosts) noteEmbed(now time.Time, h *host, e crawl.Entry, fetched bool) {
+// still counts for the page, so the partition remembers whose page last embedded each host. It returns that page's host, or "".
+func (p *hosts) noteEmbed(now time.Time, h *host, e crawl.Entry, fetched bool) (page string) {
 	if !e.IsEmbed() {
-		return
+		return ""
 	}
-	page := weburl.Host(e.Via)
+	page = weburl.Host(e.Via)
 	via := crawl.Entry{Path: e.Path[:len(e.Path)-1]}
 	if via.IsEmbed() {
-		page = p.embedders[page]
+		page = cmp.Or(p.embedders[page], p.embeddersElsewhere.next(h.name))
 	}
 	if page != h.name {
 		p.table.Embedded(now, h.name, page, fetched)
@@ -52,6 +53,7 @@ func (p *hosts) noteEmbed(now time.Time, h *host, e crawl.Entry, fetched bool) {
 	if p.embedders[h.name] != page {
 		p.embedders[strings.Clone(h.name)] = strings.Clone(page)
 	}
+	return page
 }
 
 // announceEmbed reports the first embed that waits at a third party. When many sites' do, one robots.txt

@@ -102,6 +102,8 @@ func (p *division) takeNews(now time.Time, parcels []*wire.Parcel) error {
 		case parcel.ReachedDepth:
 			p.state.ReachedDepth = true
 			p.rereads.Note(reread.LeftOut{TooDeep: true})
+		case parcel.EmbeddedHost != "" && p.buckets.Has(int(parcel.Bucket)):
+			p.embeddersElsewhere.add(parcel.EmbeddedHost, parcel.PageHost)
 		case parcel.Widened:
 			p.rereads.SeedAdded(true)
 		case len(parcel.Consent) > 0 && p.buckets.Has(int(parcel.Bucket)):

@@ -68,12 +68,13 @@ type divisionNeeds struct {
 
 // elsewhere is what a partition knows of the rest of its crawl. If the crawl is not divided it is zero, since there is no rest.
 type elsewhere struct {
-	buckets  *wire.Buckets // its own; nil if it has the whole crawl
-	post     frontier.Post
-	half     frontier.Half  // what a split has made of it, until its first commit as such has landed
-	consents []*wire.Parcel // for the next commit: see consent.go
-	others   *wire.Totals
-	settled  int64 // URLs of other partitions that the crawl's archive has an outcome for
+	buckets            *wire.Buckets // its own; nil if it has the whole crawl
+	post               frontier.Post
+	half               frontier.Half  // what a split has made of it, until its first commit as such has landed
+	embeddersElsewhere embedderLists  // see embedders.go
+	news               []*wire.Parcel // for the next commit, beside its links: see consent.go and embedders.go
+	others             *wire.Totals
+	settled            int64 // URLs of other partitions that the crawl's archive has an outcome for
 
 	adoptedBytes int64     // of its own records, that the crawl's archive has
 	adoptedURLs  int64     // likewise, saved or given up

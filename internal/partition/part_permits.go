@@ -46,7 +46,7 @@ type permitsNeeds struct {
 		hostChanged(now time.Time, h *host)
 		leaveToTwin(now time.Time, t *task)
 		mayLeaveToTwin(t *task) bool
-		noteEmbed(now time.Time, h *host, e crawl.Entry, fetched bool)
+		noteEmbed(now time.Time, h *host, e crawl.Entry, fetched bool) (page string)
 	}
 	intake interface {
 		addLinks(from crawl.Entry, links crawl.Links) int64

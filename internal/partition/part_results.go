@@ -48,7 +48,7 @@ type resultsNeeds struct {
 	}
 	hosts interface {
 		hostChanged(now time.Time, h *host)
-		noteEmbed(now time.Time, h *host, e crawl.Entry, fetched bool)
+		noteEmbed(now time.Time, h *host, e crawl.Entry, fetched bool) (page string)
 		returnFromTwin(e crawl.Entry, result *wire.Result)
 	}
 	intake interface {

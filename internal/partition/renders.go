@@ -30,7 +30,7 @@ func (p *Partition) Rendered(now time.Time, job *wire.RenderJob, reply *wire.Ren
 		if n := reply.GetSkips()[string(crawl.SkipInCollection)]; n > 0 && reply.Missing == 0 { // A load's last reply has them all.
 			p.counts.Skips[string(crawl.SkipInCollection)] += n
 		}
-		if p.jars.keepConsent(now, reply.GetConsent()); len(p.consents) > 0 {
+		if p.jars.keepConsent(now, reply.GetConsent()); len(p.news) > 0 {
 			p.commitLog.changes.results++
 		}
 		if page := reply.GetPage(); page != nil {

@@ -177,8 +177,8 @@ func (p *division) Take(c *PendingCommit) {
 	if !p.isDivided() {
 		return
 	}
-	parcels := slices.Concat(p.consents, c.frontier.Parcels)
-	p.consents = nil
+	parcels := slices.Concat(p.news, c.frontier.Parcels)
+	p.news = nil
 	if p.rereads.ReachedDepth() && !p.state.ReachedDepth {
 		p.state.ReachedDepth, parcels = true, append(parcels, &wire.Parcel{Bucket: frontier.EveryBucket, ReachedDepth: true})
 	}

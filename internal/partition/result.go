@@ -37,7 +37,7 @@ func (p *results) applyResult(now time.Time, t *task, result *wire.Result) {
 			p.permits.lookupAnswered(now, t, result)
 		} else {
 			if result.Status < http.StatusBadRequest {
-				p.hosts.noteEmbed(now, t.host, t.item.Entry, true)
+				p.mailEmbedder(p.hosts.noteEmbed(now, t.host, t.item.Entry, true), crawl.Links(result.Links))
 			}
 			p.triage.notePassed(now, t, result)
 			judgeInnerCookies(t, result)

@@ -187,14 +187,17 @@ func (x *Batch) GetParcels() []*Parcel {
 
 // A Parcel is mail for whichever part has a bucket. The root does not look into its data.
 type Parcel struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Bucket        int32                  `protobuf:"zigzag32,1,opt,name=bucket,proto3" json:"bucket,omitempty"` // negative if it is for every other part
-	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
-	Links         int64                  `protobuf:"varint,3,opt,name=links,proto3" json:"links,omitempty"`
-	Embeds        int64                  `protobuf:"varint,4,opt,name=embeds,proto3" json:"embeds,omitempty"`                                 // among those
-	ReachedDepth  bool                   `protobuf:"varint,5,opt,name=reached_depth,json=reachedDepth,proto3" json:"reached_depth,omitempty"` // in place of data: some page lies at max_depth, so every part must mind shorter ways
-	Widened       bool                   `protobuf:"varint,6,opt,name=widened,proto3" json:"widened,omitempty"`                               // likewise: the scope has grown, and the links that it had left out were not kept
-	Consent       []byte                 `protobuf:"bytes,7,opt,name=consent,proto3" json:"consent,omitempty"`                                // likewise: a Cookie for one of the bucket's domains, which a browser has got by agreeing to a notice
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Bucket       int32                  `protobuf:"zigzag32,1,opt,name=bucket,proto3" json:"bucket,omitempty"` // negative if it is for every other part
+	Data         []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	Links        int64                  `protobuf:"varint,3,opt,name=links,proto3" json:"links,omitempty"`
+	Embeds       int64                  `protobuf:"varint,4,opt,name=embeds,proto3" json:"embeds,omitempty"`                                 // among those
+	ReachedDepth bool                   `protobuf:"varint,5,opt,name=reached_depth,json=reachedDepth,proto3" json:"reached_depth,omitempty"` // in place of data: some page lies at max_depth, so every part must mind shorter ways
+	Widened      bool                   `protobuf:"varint,6,opt,name=widened,proto3" json:"widened,omitempty"`                               // likewise: the scope has grown, and the links that it had left out were not kept
+	Consent      []byte                 `protobuf:"bytes,7,opt,name=consent,proto3" json:"consent,omitempty"`                                // likewise: a Cookie for one of the bucket's domains, which a browser has got by agreeing to a notice
+	// Likewise: a file that a page at page_host embeds, such as a style sheet, names files at embedded_host, which is of this bucket.
+	EmbeddedHost  string `protobuf:"bytes,270,opt,name=embedded_host,json=embeddedHost,proto3" json:"embedded_host,omitempty"`
+	PageHost      string `protobuf:"bytes,271,opt,name=page_host,json=pageHost,proto3" json:"page_host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,6 +281,20 @@ func (x *Parcel) GetConsent() []byte {
 	return nil
 }
 
+func (x *Parcel) GetEmbeddedHost() string {
+	if x != nil {
+		return x.EmbeddedHost
+	}
+	return ""
+}
+
+func (x *Parcel) GetPageHost() string {
+	if x != nil {
+		return x.PageHost
+	}
+	return ""
+}
+
 var File_part_proto protoreflect.FileDescriptor
 
 const file_part_proto_rawDesc = "" +
@@ -301,7 +318,7 @@ const file_part_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"P\n" +
 	"\x05Batch\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12+\n" +
-	"\aparcels\x18\x02 \x03(\v2\x11.fairshare.ParcelR\aparcels\"\xbb\x01\n" +
+	"\aparcels\x18\x02 \x03(\v2\x11.fairshare.ParcelR\aparcels\"\xff\x01\n" +
 	"\x06Parcel\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\x11R\x06bucket\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x14\n" +
@@ -309,7 +326,9 @@ const file_part_proto_rawDesc = "" +
 	"\x06embeds\x18\x04 \x01(\x03R\x06embeds\x12#\n" +
 	"\rreached_depth\x18\x05 \x01(\bR\freachedDepth\x12\x18\n" +
 	"\awidened\x18\x06 \x01(\bR\awidened\x12\x18\n" +
-	"\aconsent\x18\a \x01(\fR\aconsentB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
+	"\aconsent\x18\a \x01(\fR\aconsent\x12$\n" +
+	"\rembedded_host\x18\x8e\x02 \x01(\tR\fembeddedHost\x12\x1c\n" +
+	"\tpage_host\x18\x8f\x02 \x01(\tR\bpageHostB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
 
 var (
 	file_part_proto_rawDescOnce sync.Once
