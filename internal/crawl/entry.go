@@ -1,7 +1,7 @@
 package crawl
 
 import (
-	"slices"
+	"bytes"
 	"strings"
 
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
@@ -122,20 +122,22 @@ func MayBeEmbedded[URL string | []byte](url URL, details Details) bool {
 
 // IsNamedLikeAFile reports whether a normalised URL's path ends in an extension that pages do not have.
 func IsNamedLikeAFile[URL string | []byte](url URL) bool {
-	uri := weburl.RequestURI(url)
-	dot, end := -1, 0
-	for ; end < len(uri) && uri[end] != '?'; end++ {
-		switch uri[end] {
-		case '.':
-			dot = end
-		case '/':
-			dot = -1
-		}
+	path := []byte(weburl.RequestURI(url))
+	if query := bytes.IndexByte(path, '?'); query >= 0 {
+		path = path[:query]
 	}
-	if dot < 0 || end-dot > len(".woff2") {
+	end := path[max(0, len(path)-len(".woff2")):]
+	dot := len(end) - 1
+	for dot >= 0 && end[dot] != '.' && end[dot] != '/' {
+		dot--
+	}
+	if dot < 0 || end[dot] == '/' {
 		return false
 	}
-	extension := strings.ToLower(string(uri[dot:end]))
-	return strings.Trim(extension, ".0123456789") != "" &&
-		!slices.Contains([]string{".htm", ".html", ".shtml", ".xhtml", ".php", ".asp", ".aspx", ".jsp", ".cfm", ".cgi", ".pl", ".do"}, extension)
+	switch extension := strings.ToLower(string(end[dot:])); extension {
+	case ".htm", ".html", ".shtml", ".xhtml", ".php", ".asp", ".aspx", ".jsp", ".cfm", ".cgi", ".pl", ".do":
+		return false
+	default:
+		return strings.Trim(extension, ".0123456789") != ""
+	}
 }

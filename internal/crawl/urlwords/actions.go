@@ -91,8 +91,8 @@ func (r ActionRule) changes(name sense) bool {
 func (r ActionRule) Matches(url []byte) bool {
 	path, query := cut(url[min(len(url), len("https://")):], '?') // This runs for every link, and is faster than weburl.Split.
 	path = path[max(0, bytes.IndexByte(path, '/')):]
-	if len(query) == 0 && !r.SignedIn && (isManualsPage(path) || isNumberedTitle(path)) {
-		return false
+	if len(query) == 0 {
+		return r.matchesPath(path, false) && (r.SignedIn || !isManualsPage(path) && !isNumberedTitle(path))
 	}
 	hasID := false
 	for rest := query; len(rest) > 0; {

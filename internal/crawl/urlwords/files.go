@@ -4,7 +4,6 @@ package urlwords
 
 import (
 	"bytes"
-	"slices"
 	"strings"
 
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
@@ -33,14 +32,17 @@ func isAmong(word []byte, list string) bool {
 	if len(word) == 0 || len(word)+2 > len(buffer) {
 		return false
 	}
-	padded := append(buffer[:0], ' ')
+	return strings.Contains(list, string(append(appendLower(append(buffer[:0], ' '), word), ' ')))
+}
+
+func appendLower(text, word []byte) []byte {
 	for _, c := range word {
 		if 'A' <= c && c <= 'Z' {
 			c += 'a' - 'A'
 		}
-		padded = append(padded, c)
+		text = append(text, c)
 	}
-	return strings.Contains(list, string(append(padded, ' ')))
+	return text
 }
 
 // endingOf returns what follows the last dot of a name, or nothing.
@@ -129,8 +131,31 @@ func queryNamesFile(query []byte) bool {
 
 // LabelNamesFile reports whether the text of a link, such as "Minutes (PDF, 2 MB)" or "minutes.docx", says that it leads to a file.
 func LabelNamesFile(label []byte) bool {
-	isGap := func(r rune) bool { return r <= ' ' || strings.ContainsRune("()[],:", r) }
-	return slices.ContainsFunc(bytes.FieldsFunc(label, isGap), func(word []byte) bool {
-		return IsFileName(word) || isAmong(word, " pdf docx xlsx pptx csv epub mp3 mp4 download ")
-	})
+	for start, end := 0, 0; start < len(label); start = end + 1 {
+		end = start
+		for end < len(label) && !isGap(label[end]) {
+			end++
+		}
+		if word := label[start:end]; bytes.IndexByte(word, '.') >= 0 && IsFileName(word) || isFormat(word) {
+			return true
+		}
+	}
+	return false
+}
+
+func isGap(c byte) bool {
+	return c <= ' ' || c == '(' || c == ')' || c == '[' || c == ']' || c == ',' || c == ':'
+}
+
+// isFormat reports whether a word of a label says by itself that the link leads to a file.
+func isFormat(word []byte) bool {
+	var buffer [len("download")]byte
+	if len(word) > len(buffer) {
+		return false
+	}
+	switch string(appendLower(buffer[:0], word)) {
+	case "pdf", "docx", "xlsx", "pptx", "csv", "epub", "mp3", "mp4", "download":
+		return true
+	}
+	return false
 }

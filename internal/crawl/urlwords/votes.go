@@ -23,7 +23,8 @@ var (
 
 // MayNameVote is a quick test for the URLs whose labels LabelNamesRecord needs to see.
 func MayNameVote(url []byte) bool {
-	return bytes.Contains(url, []byte("vote")) || bytes.Contains(url, []byte("Vote")) || bytes.Contains(url, []byte("VOTE"))
+	return bytes.IndexByte(url, 'v') >= 0 && bytes.Contains(url, []byte("vote")) ||
+		bytes.IndexByte(url, 'V') >= 0 && (bytes.Contains(url, []byte("Vote")) || bytes.Contains(url, []byte("VOTE")))
 }
 
 // LabelNamesRecord reports whether a link with "vote" in its URL leads to the record of one.

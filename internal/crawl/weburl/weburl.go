@@ -15,6 +15,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"math/bits"
 	neturl "net/url"
 	"strings"
 )
@@ -117,8 +118,11 @@ func hostBounds[T string | []byte](url T) (start, end, path int) {
 	start = authorityStart(url)
 	end = -1
 	path = start
-	for path+8 <= len(url) && isPlainName(url[path:path+8]) {
-		path += 8
+	for ; path+8 <= len(url); path += 8 {
+		if marks := endsOfName(Eight(url[path : path+8])); marks != 0 {
+			path += bits.TrailingZeros64(marks) / 8
+			break
+		}
 	}
 	for ; path < len(url) && url[path] != '/'; path++ {
 		switch url[path] {
@@ -149,8 +153,7 @@ const ones, tops = 0x0101010101010101, 0x8080808080808080
 // below is not zero if one of eight bytes is less than limit, which is ASCII.
 func below(eight, limit uint64) uint64 { return (eight - ones*limit) &^ eight & tops }
 
-// isPlainName reports whether eight bytes have nothing that ends a host's name or a user's.
-func isPlainName[T string | []byte](text T) bool {
-	eight := Eight(text)
-	return below(eight^ones*'/', 1)|below(eight^ones*':', 1)|below(eight^ones*'@', 1) == 0
+// endsOfName has its lowest bit in the first of eight bytes that ends a host's name or a user's. It is zero if none does.
+func endsOfName(eight uint64) uint64 {
+	return below(eight^ones*'/', 1) | below(eight^ones*':', 1) | below(eight^ones*'@', 1)
 }

@@ -11,7 +11,7 @@ import (
 // CallsItFile reports whether the page says that the link which is being yielded leads to a file:
 // by the attributes download and type, by its text, or by a thumbnail from the same host. No site's front page is a file.
 func (f *Finder) CallsItFile(url []byte) bool {
-	if !f.anchor.present() || weburl.RequestURI(string(url)) == "/" {
+	if !f.anchor.present() || string(weburl.RequestURI(url)) == "/" {
 		return false
 	}
 	text := f.scanner.text
@@ -29,6 +29,9 @@ func isPictureFrom(content, host []byte) bool {
 }
 
 func attributesNameFile(attributes []byte) bool {
+	if !slices.ContainsFunc(attributes, func(c byte) bool { return c|0x20 == 'w' || c|0x20 == 'y' }) { // Most have neither "download" nor "type".
+		return false
+	}
 	for attribute := range bytes.FieldsSeq(attributes) {
 		name, value, _ := bytes.Cut(attribute, []byte("="))
 		kind, format, _ := bytes.Cut(bytes.Trim(value, `"'`), []byte("/"))
