@@ -11,6 +11,7 @@ import (
 	"github.com/tdewolff/parse/v2/js"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/seek"
 	"github.com/harborlight/fairshare/internal/web/tiles"
 )
 
@@ -22,7 +23,7 @@ const (
 )
 
 func namesTileFormat(text []byte) bool {
-	return bytes.Contains(text, []byte("deepzoom")) || bytes.Contains(text, []byte("zoomifytileservice")) || bytes.Contains(text, []byte("iiif.io"))
+	return seek.Contains(text, "deep", "zoom") || bytes.Contains(text, []byte("zoomifytileservice")) || seek.Contains(text, "iii", "f.io")
 }
 
 // findTilesInScript reports the tiles of each object that names a format, and has only literals.

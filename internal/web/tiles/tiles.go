@@ -13,6 +13,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/sys/seek"
 )
 
 // A few bytes of a descriptor can name any number of tiles.
@@ -66,8 +67,8 @@ func IsDescriptor(start []byte) bool {
 // IsNameOfDescriptor reports whether a reference, such as a string in a script, is named as only descriptors are.
 func IsNameOfDescriptor(ref []byte) bool {
 	ref, _, _ = bytes.Cut(ref, []byte("?"))
-	for _, ending := range endings() {
-		if len(ref) > len(ending) && bytes.HasSuffix(ref, []byte(ending)) {
+	for _, ending := range &endings {
+		if start := len(ref) - len(ending.text); start > 0 && string(ref[start:]) == ending.text {
 			return true
 		}
 	}
@@ -76,15 +77,19 @@ func IsNameOfDescriptor(ref []byte) bool {
 
 // MayNameDescriptor quickly reports false for most texts that have no such name.
 func MayNameDescriptor(text []byte) bool {
-	for _, ending := range endings() {
-		if bytes.Contains(text, []byte(ending)) {
+	for _, ending := range &endings {
+		if seek.Contains(text, ending.text[:ending.rare], ending.text[ending.rare:]) {
 			return true
 		}
 	}
 	return false
 }
 
-func endings() [3]string { return [...]string{"/info.json", ".dzi", "/ImageProperties.xml"} }
+// endings are those of descriptors' names, each with the place of the byte that scripts have least often. They never change.
+var endings = [...]struct {
+	text string
+	rare int
+}{{"/info.json", len("/info.")}, {".dzi", len(".d")}, {"/ImageProperties.xml", len("/Image")}}
 
 func trimStart(text []byte) []byte { return bytes.TrimLeft(text, "\uFEFF \t\r\n") }
 
