@@ -3,6 +3,8 @@ package links
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
+	"math/bits"
 )
 
 // A span is a part of the document. None starts at zero, so the zero span means "absent".
@@ -70,6 +72,8 @@ type htmlScanner struct {
 	format  format
 	foreign int // how many svg and math elements are open
 
+	tag tag // the latest start tag
+
 	templates  int // likewise
 	inFallback bool
 
@@ -116,7 +120,12 @@ func (s *htmlScanner) needsBrowser() bool {
 // show counts text that lies between tags.
 func (s *htmlScanner) show(text []byte) {
 	s.read(text)
-	s.shownText.take(text)
+	if s.shownText != nil {
+		s.shownText.take(text)
+	}
+	if s.shown >= littleText {
+		return
+	}
 	before := s.shown
 	for i := 0; i < len(text) && s.shown < littleText && !s.inNoscript; i++ {
 		if !isSpace(text[i]) {
@@ -143,16 +152,34 @@ func (s *htmlScanner) scan(text []byte, format format) {
 func (s *htmlScanner) scanFrom(at int) {
 	for text := s.text; at < len(text); {
 		if text[at] != '<' {
-			skip := bytes.IndexByte(text[at:], '<')
-			if skip < 0 {
-				s.show(text[at:])
+			end := indexFrom(text, at, '<')
+			if s.show(text[at:end]); end == len(text) {
 				return
 			}
-			s.show(text[at : at+skip])
-			at += skip
+			at = end
 		}
 		at = s.markup(at + 1)
 	}
+}
+
+// indexFrom returns where the next c lies, or the end of the text. Most texts and values
+// are so short that looking at eight bytes, twice, costs less than calling the library.
+func indexFrom(text []byte, at int, c byte) int {
+	const ones, tops = 0x0101010101010101, 0x8080808080808080
+	if at+16 <= len(text) {
+		next := text[at : at+16]
+		first, second := binary.LittleEndian.Uint64(next)^ones*uint64(c), binary.LittleEndian.Uint64(next[8:])^ones*uint64(c)
+		first, second = (first-ones)&^first&tops, (second-ones)&^second&tops
+		if first|second != 0 {
+			zeros := bits.TrailingZeros64(first)
+			return at + (zeros+zeros/64*bits.TrailingZeros64(second))/8
+		}
+		at += 16
+	}
+	if skip := bytes.IndexByte(text[at:], c); skip >= 0 {
+		return at + skip
+	}
+	return len(text)
 }
 
 // markup reads what follows a '<', and returns where text resumes. So do the
@@ -202,7 +229,9 @@ func (s *htmlScanner) comment(start int) int {
 func (s *htmlScanner) endTag(at int) int {
 	end := s.nameEnd(at)
 	s.closeBase(s.text[at:end], at)
-	s.shownText.close(s.text[at:end])
+	if s.shownText != nil {
+		s.shownText.close(s.text[at:end])
+	}
 	if name := s.text[at:end]; s.foreign > 0 && (equalFold(name, "svg") || equalFold(name, "math")) {
 		s.foreign--
 	} else if s.inNoscript && equalFold(name, "noscript") {
@@ -219,31 +248,33 @@ func (s *htmlScanner) endTag(at int) int {
 }
 
 func (s *htmlScanner) startTag(at int) int {
-	var t tag
-	var buffer nameBuffer
-	nameEnd := s.nameEnd(at)
-	name := buffer.lower(s.text[at:nameEnd])
-	end, closed := s.attributes(nameEnd, &t)
+	t, nameEnd := &s.tag, s.nameEnd(at)
+	t.reset()
+	end, closed := s.attributes(nameEnd, t)
 	if !closed {
 		return end
 	}
+	var buffer nameBuffer
+	name := buffer.lower(s.text[at:nameEnd])
 	if !s.hasRoot {
 		s.format = rootFormat(s.format, s.text[at:nameEnd], s.text[at:end])
 		s.hasRoot, s.feed.open = true, s.format == formatFeed
 	}
-	s.shownText.open(localName(name), s.text[nameEnd:end], t.selfClosing && s.foreign > 0)
+	if s.shownText != nil {
+		s.shownText.open(localName(name), s.text[nameEnd:end], t.selfClosing && s.foreign > 0)
+	}
 	switch s.format {
 	case formatOther:
 		return len(s.text)
 	case formatFeed:
 		s.foreign = len(s.text)
 		s.feed.lastTag, s.feed.basedAtLastTag = at-len("<"), s.feed.based
-		return s.feedElement(s.text[at:nameEnd], &t, end)
+		return s.feedElement(s.text[at:nameEnd], t, end)
 	case formatXSLT:
-		return s.transformElement(s.text[at:nameEnd], &t, end)
+		return s.transformElement(s.text[at:nameEnd], t, end)
 	case formatXHTML:
 		if local := localName(name); len(local) < len(name) {
-			s.element(local, &t)
+			s.element(local, t)
 			return end
 		}
 	}
@@ -252,13 +283,13 @@ func (s *htmlScanner) startTag(at int) int {
 		s.cue(s.text[at:nameEnd])
 	}
 	if t.interesting {
-		s.element(name, &t)
+		s.element(name, t)
 	}
 	if t.firstLazy > 0 {
-		s.lazyAttributes(&t)
+		s.lazyAttributes(t)
 	}
 	if s.reader != nil && (s.foreign > 0 || t.src.present()) {
-		s.readDrawing(&t, nameEnd)
+		s.readDrawing(t, nameEnd)
 	}
 	if t.selfClosing && s.foreign > 0 {
 		return end
@@ -286,7 +317,7 @@ func (s *htmlScanner) startTag(at int) int {
 		}
 	case "script":
 		textEnd := s.scriptEnd(end)
-		s.script(&t, span{int32(end), int32(textEnd)})
+		s.script(t, span{int32(end), int32(textEnd)})
 		s.readScript(s.text[end:textEnd])
 		return textEnd
 	case "style":
@@ -347,9 +378,15 @@ func (s *htmlScanner) attributes(at int, t *tag) (end int, closed bool) {
 			continue
 		}
 		start := at
-		name, value, next := s.attribute(at)
-		at = next
-		if equalFold(name, "class") || equalFold(name, "id") {
+		var name []byte
+		var value span
+		if at+8 <= len(text) && string(text[at:at+len(`class="`)]) == `class="` { // Half of all attributes begin so.
+			name = text[at : at+len("class")]
+			value, at = s.quoted(at + len("class="))
+		} else {
+			name, value, at = s.attribute(at)
+		}
+		if string(name) == "class" || equalFold(name, "id") || equalFold(name, "class") {
 			if len(s.named) < maxRefs {
 				s.named = append(s.named, value)
 			}
@@ -400,7 +437,9 @@ func (s *htmlScanner) attribute(start int) (name []byte, value span, next int) {
 		at++
 	}
 	name, value = text[start:at], span{int32(at), int32(at)}
-	if at = s.skipSpace(at); at < len(text) && text[at] == '=' {
+	if at+1 < len(text) && text[at] == '=' && text[at+1] == '"' {
+		value, at = s.quoted(at + 1)
+	} else if at = s.skipSpace(at); at < len(text) && text[at] == '=' {
 		value, at = s.value(s.skipSpace(at + 1))
 	}
 	return name, value, at
@@ -416,18 +455,22 @@ func (s *htmlScanner) skipSpace(at int) int {
 func (s *htmlScanner) value(start int) (value span, next int) {
 	text := s.text
 	if start < len(text) && (text[start] == '"' || text[start] == '\'') {
-		length := bytes.IndexByte(text[start+1:], text[start])
-		if length < 0 {
-			return span{}, len(text)
-		}
-		end := start + 1 + length
-		return span{int32(start + 1), int32(end)}, end + 1
+		return s.quoted(start)
 	}
 	end := start
 	for end < len(text) && stops[text[end]]&stopsValue == 0 {
 		end++
 	}
 	return span{int32(start), int32(end)}, end
+}
+
+// quoted reads the value whose opening quote lies at start.
+func (s *htmlScanner) quoted(start int) (value span, next int) {
+	end := indexFrom(s.text, start+1, s.text[start])
+	if end == len(s.text) {
+		return span{}, end
+	}
+	return span{int32(start + 1), int32(end)}, end + 1
 }
 
 // rawTextEnd returns where the end tag of an element that holds only text begins.
@@ -505,7 +548,7 @@ func (b *nameBuffer) lower(name []byte) []byte {
 		return nil
 	}
 	for i, c := range name {
-		if 'A' <= c && c <= 'Z' {
+		if c-'A' <= 'Z'-'A' {
 			c |= 0x20
 		}
 		b[i] = c

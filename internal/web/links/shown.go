@@ -45,7 +45,7 @@ func (t *shownText) scan(page []byte, format format) (title, text string) {
 	return f.title(), string(t.text)
 }
 
-// A shownText collects a page's text for the scanner. Its methods that the scanner calls do nothing if it is nil.
+// A shownText collects a page's text for the scanner. Its add and take do nothing if it is nil.
 type shownText struct {
 	text      []byte
 	gap       byte // that is due before the next word, or zero
@@ -96,9 +96,6 @@ func (t *shownText) space() {
 
 // open takes a start tag. The name is in lower case.
 func (t *shownText) open(name, attributes []byte, isEmpty bool) {
-	if t == nil {
-		return
-	}
 	element := t.part(name)
 	switch t.inTitle = element == atom.Title && !isEmpty; {
 	case isEmpty:
@@ -111,9 +108,6 @@ func (t *shownText) open(name, attributes []byte, isEmpty bool) {
 
 // close takes the name of an end tag.
 func (t *shownText) close(name []byte) {
-	if t == nil {
-		return
-	}
 	var buffer nameBuffer
 	element := t.part(buffer.lower(name))
 	switch t.inTitle = false; {
