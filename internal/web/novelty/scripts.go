@@ -4,7 +4,9 @@ package novelty
 
 import (
 	"bytes"
+	"encoding/binary"
 	"html"
+	"math/bits"
 	"slices"
 	"sync"
 	"unicode"
@@ -36,11 +38,12 @@ type speller struct{ spelt []byte }
 
 // inASCII returns a text that is valid until the next call.
 func (s *speller) inASCII(text []byte) []byte {
-	if !slices.ContainsFunc(text, func(c byte) bool { return c >= utf8.RuneSelf || c == '&' }) {
+	at := skipPlain(text, 0)
+	if at == len(text) {
 		return text
 	}
 	forms, spelt, copied := asciiForms(), s.spelt[:0], 0
-	for at := 0; at < len(text); {
+	for ; at < len(text); at = skipPlain(text, at) {
 		form, size := formAt(forms, text[at:])
 		if form == 0 {
 			at += size
@@ -63,11 +66,31 @@ func (s *speller) inASCII(text []byte) []byte {
 	return s.spelt
 }
 
+// skipPlain returns where the next byte lies that is beyond ASCII or may begin a character reference, or else the end.
+func skipPlain(text []byte, at int) int {
+	for ; at < len(text) && at+8 <= cap(text); at += 8 {
+		eight := binary.LittleEndian.Uint64(text[at : at+8])
+		if found := eight&tops | between(eight, '&', '&'); found != 0 {
+			return min(at+bits.TrailingZeros64(found)/8, len(text))
+		}
+	}
+	for at < len(text) && text[at] < utf8.RuneSelf && text[at] != '&' {
+		at++
+	}
+	return min(at, len(text))
+}
+
 // formAt returns that of the character or the character reference with which a text begins, and the size of that.
 func formAt(forms *[1 << 16]byte, text []byte) (form byte, size int) {
 	r, size := utf8.DecodeRune(text)
 	if r == '&' {
 		if end := bytes.IndexByte(text[:min(len(text), len("&#x10FFFF;"))], ';') + 1; end > 0 {
+			switch string(text[:end]) { // The library allocates, and these are most of all references.
+			case "&amp;":
+				return 0, size
+			case "&lt;", "&gt;", "&quot;", "&#39;":
+				return 0, end
+			}
 			if named, _ := utf8.DecodeRuneInString(html.UnescapeString(string(text[:end]))); named != '&' {
 				r, size = named, end
 			}
