@@ -56,15 +56,18 @@ func kindOf(value []byte) uint16 {
 
 // withGiven appends what the page gives its scripts.
 func (s *htmlScanner) withGiven(names crawl.Names) crawl.Names {
-	seen := make([][2]uint16, 0, maxGiven)
-	note := func(name, value uint16) {
-		if pair := [2]uint16{name, value}; len(seen) < maxGiven && !slices.Contains(seen, pair) {
+	seen := make([]uint32, 0, maxGiven)
+	note := func(name, value uint16) (hasRoom bool) {
+		if pair := uint32(name)<<16 | uint32(value); !slices.Contains(seen, pair) && len(seen) < maxGiven {
 			names, seen = names.WithGiven(name, value), append(seen, pair)
 		}
+		return len(seen) < maxGiven
 	}
 	room := maxGivenBytes
 	for _, g := range s.givers {
 		switch text := g.text.in(s.text); {
+		case len(seen) == maxGiven:
+			return names
 		case g.isExact:
 			path, _, _ := bytes.Cut(text, []byte("?"))
 			note(hashWord(path), shortHash(hashOf(text)))
@@ -88,13 +91,15 @@ func hashOf(text []byte) (hash uint64) {
 
 // literals reports the kind of each value in a script or in JSON, under the name or key that stands before the value.
 // It does not parse the script. A mistake is the same on each page of a template, and so does no harm.
-func literals(text []byte, note func(name, value uint16)) {
+// It ends once note has no more room.
+func literals(text []byte, note func(name, value uint16) (hasRoom bool)) {
 	var name, place uint16
+	hasRoom := true
 	give := func(value []byte) { // A call's first arguments are told apart, but not all the items of a list.
-		note(name+place, kindOf(value))
+		hasRoom = note(name+place, kindOf(value))
 		place = min(place+1, 3)
 	}
-	for at := 0; at < len(text); {
+	for at := 0; at < len(text) && hasRoom; {
 		start, c := at, text[at]
 		switch at++; {
 		case c == '"' || c == '\'':
@@ -116,9 +121,9 @@ func literals(text []byte, note func(name, value uint16)) {
 			}
 		case c == '[' || c == '{':
 			if next := nextMark(text, at); next == ']' || next == '}' {
-				note(name, kindNothing)
+				hasRoom = note(name, kindNothing)
 			} else {
-				note(name, kindList)
+				hasRoom = note(name, kindList)
 			}
 		}
 	}
