@@ -311,6 +311,7 @@ type Task struct {
 	TimeoutNs     int64                  `protobuf:"varint,10,opt,name=timeout_ns,json=timeoutNs,proto3" json:"timeout_ns,omitempty"` // for the whole fetch, if the crawl's own limit is not shorter; zero for none
 	Postponed     bool                   `protobuf:"varint,11,opt,name=postponed,proto3" json:"postponed,omitempty"`                  // it has had a Retry-After. The first one is no try, and so is never saved
 	Retry         bool                   `protobuf:"varint,12,opt,name=retry,proto3" json:"retry,omitempty"`                          // a try has failed, so this one gets a new connection
+	Failures      int32                  `protobuf:"varint,16,opt,name=failures,proto3" json:"failures,omitempty"`                    // its requests that have failed, whatever the cause
 	Head          bool                   `protobuf:"varint,13,opt,name=head,proto3" json:"head,omitempty"`                            // it only tests the host, with a HEAD unless it is robots.txt. It is alone in its visit, is never among those tried, and gets no Result
 	Fresh         bool                   `protobuf:"varint,15,opt,name=fresh,proto3" json:"fresh,omitempty"`                          // it is a HEAD whose URL no cache has seen
 	Broke         *Break                 `protobuf:"bytes,14,opt,name=broke,proto3" json:"broke,omitempty"`                           // a body that breaks off at this place again is the site's answer
@@ -441,6 +442,13 @@ func (x *Task) GetRetry() bool {
 		return x.Retry
 	}
 	return false
+}
+
+func (x *Task) GetFailures() int32 {
+	if x != nil {
+		return x.Failures
+	}
+	return 0
 }
 
 func (x *Task) GetHead() bool {
@@ -1606,7 +1614,7 @@ const file_visit_proto_rawDesc = "" +
 	"\x0eembed_delay_ns\x18\x06 \x01(\x03R\fembedDelayNs\x12\x16\n" +
 	"\x06locate\x18\x04 \x01(\bR\x06locate\x12+\n" +
 	"\acookies\x182 \x03(\v2\x11.fairshare.CookieR\acookies\x12\x1b\n" +
-	"\tbyte_room\x183 \x01(\x03R\bbyteRoomJ\x04\b\x05\x10\x06\"\x8f\x04\n" +
+	"\tbyte_room\x183 \x01(\x03R\bbyteRoomJ\x04\b\x05\x10\x06\"\xab\x04\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x10\n" +
@@ -1622,7 +1630,8 @@ const file_visit_proto_rawDesc = "" +
 	"timeout_ns\x18\n" +
 	" \x01(\x03R\ttimeoutNs\x12\x1c\n" +
 	"\tpostponed\x18\v \x01(\bR\tpostponed\x12\x14\n" +
-	"\x05retry\x18\f \x01(\bR\x05retry\x12\x12\n" +
+	"\x05retry\x18\f \x01(\bR\x05retry\x12\x1a\n" +
+	"\bfailures\x18\x10 \x01(\x05R\bfailures\x12\x12\n" +
 	"\x04head\x18\r \x01(\bR\x04head\x12\x14\n" +
 	"\x05fresh\x18\x0f \x01(\bR\x05fresh\x12&\n" +
 	"\x05broke\x18\x0e \x01(\v2\x10.fairshare.BreakR\x05broke\x12\x1a\n" +

@@ -22,7 +22,8 @@ func TestContractOfSecondRequests(t *testing.T) {
 	t.Cleanup(proxy.Close)
 	d := deploy(t, binary, t.TempDir(), web, "--workers", "2", "--proxy", proxy.URL, "--connect-to", "*.example="+secure.Listener.Addr().String())
 	together(t, d.operator, map[string]func(user){
-		"HTTP/2": onlyHTTP2, "either protocol": eitherProtocol, "a hidden cut": hiddenCut, "an inner page's cookie": innerCookie, "films": wholeFilms,
+		"HTTP/2": onlyHTTP2, "either protocol": eitherProtocol, "broken HTTP/2": brokenHTTP2,
+		"a hidden cut": hiddenCut, "an inner page's cookie": innerCookie, "films": wholeFilms,
 	})
 }
 
@@ -64,6 +65,30 @@ func eitherProtocol(u user) {
 		seed := "https://" + host + "/"
 		for url, page := range u.submit(seed, hasty, `"keep_alive": `+c.keepAlive).finishes("", seed+" "+seed+"a", 0) {
 			same(u.T, url, page.header.Get("WARC-Protocol"), c.protocol)
+		}
+	}
+}
+
+// Some files fail by HTTP/2 alone, among pages that always fail.
+func brokenHTTP2(u user) {
+	for host, fail := range map[string]http.HandlerFunc{
+		"errs.example": respond(500, ""),
+		"cuts.example": func(w http.ResponseWriter, _ *http.Request) {
+			io.WriteString(w, "whole? ")
+			w.(http.Flusher).Flush()
+			panic(http.ErrAbortHandler)
+		},
+	} {
+		const paths = "/bad1 /1 /bad2 /2 /bad3 /3"
+		bad := respond(500, "")
+		u.web.site(host, routes{"/robots.txt": respond(404, ""), "/": linksTo(paths), "/bad1": bad, "/bad2": bad, "/bad3": bad, "*": func(w http.ResponseWriter, r *http.Request) {
+			map[int]http.HandlerFunc{1: respond(200, "whole"), 2: fail}[r.ProtoMajor](w, r)
+		}})
+		origin := "https://" + host
+		pages := u.submit(origin+"/", hasty).finishes("", strings.ReplaceAll("/ "+paths, "/", origin+"/"), 0)
+		for _, path := range []string{"/1", "/2", "/3"} {
+			same(u.T, origin+path+" is whole", strings.HasSuffix(pages[origin+path].block, "whole"), true)
+			same(u.T, "its requests are at most two", len(u.web.requests(host, path)) <= 2, true)
 		}
 	}
 }

@@ -61,7 +61,7 @@ func (h *Host[T]) Probing() bool { return h.probing }
 
 // Brief tells a task of the visit which responses are to be saved although they show trouble.
 func (h *Host[T]) Brief(v Visit, p *Page, task *wire.Task) {
-	task.Retry, task.Postponed = p.Failed(), p.postponed
+	task.Retry, task.Failures, task.Postponed = p.Failed(), int32(p.asked), p.postponed
 	if v.Probe {
 		task.LastTry = p.broke != nil && h.overdue // By now, part of a page is better than none.
 	} else {

@@ -93,6 +93,8 @@ type Request struct {
 	HeadOnly bool
 	// Trial is the NextTrial of the last response for this URL, if any.
 	Trial string
+	// Failures is how many requests for this URL have failed. After an odd number, it goes by HTTP/1.1 if the site has that.
+	Failures int
 	// AsPage prefers HTML, as a browser does when it follows a link.
 	AsPage bool
 	// SampleLive cuts a response short that has no end. See Exchange.Live.

@@ -16,6 +16,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/net/http2"
 )
@@ -88,6 +89,33 @@ func TestASiteWhoseHTTP2BreaksOffIsAskedByHTTP1(t *testing.T) {
 	for _, c := range []struct{ path, truncated string }{{"/", ""}, {"/large", TruncatedDisconnect}, {"/", ""}, {"/large", ""}} {
 		if x, _ := contentOf(t, client, Request{URL: site.URL + c.path}); x.Truncated != c.truncated {
 			t.Errorf("%s by %s is truncated by %q", c.path, x.Protocol(), x.Truncated)
+		}
+	}
+}
+
+func TestASiteWhoseHTTP2StallsIsAskedByHTTP1(t *testing.T) {
+	site, client, _ := secureSite(t, func(w http.ResponseWriter, r *http.Request) {
+		io.WriteString(w, "half")
+		if w.(http.Flusher).Flush(); r.ProtoMajor == 2 && r.URL.Path == "/large" {
+			<-r.Context().Done()
+		}
+	}, "h2", "http/1.1")
+	contentOf(t, client, Request{URL: site.URL + "/"})
+	if x, _ := contentOf(t, client, Request{URL: site.URL + "/large", Timeout: 2 * time.Second}); x.Truncated != TruncatedTime {
+		t.Fatalf("it is truncated by %q", x.Truncated)
+	}
+	if x, _ := contentOf(t, client, Request{URL: site.URL + "/large", Timeout: 10 * time.Second}); x.Truncated != "" {
+		t.Errorf("by %s it is truncated by %q", x.Protocol(), x.Truncated)
+	}
+}
+
+// Each try is made by another worker, which knows nothing of the earlier ones.
+func TestTheTriesOfAURLTakeTurnsBetweenTheProtocols(t *testing.T) {
+	for failures, want := range []string{"h2", "http/1.1", "h2", "http/1.1"} {
+		site, client, _ := secureSite(t, func(http.ResponseWriter, *http.Request) {}, "h2", "http/1.1")
+		contentOf(t, client, Request{URL: site.URL + "/"})
+		if x, _ := contentOf(t, client, Request{URL: site.URL + "/again", Failures: failures, NewConnection: failures > 0}); x.Protocol() != want {
+			t.Errorf("after %d failures it goes by %s", failures, x.Protocol())
 		}
 	}
 }

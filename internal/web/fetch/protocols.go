@@ -111,6 +111,12 @@ func (r Request) firstHabit() habit {
 	return getsHTTP2
 }
 
+// wantsHTTP1 overrules a line's habit, which other URLs' failures change, and of which each worker has its own.
+// A URL that has failed needs a try by HTTP/1.1. A HEAD asks for a page that was served, and perhaps only that serves it.
+func (r Request) wantsHTTP1(known record) bool {
+	return r.Failures%2 == 1 || r.HeadOnly && known.servedHTTP1
+}
+
 // exchangeByHabit chooses the protocol for a request, and learns from its outcome.
 func (c *Client) exchangeByHabit(ctx context.Context, req Request, x *Exchange) error {
 	l, tried := req.line(), parseTrial(req.Trial)
@@ -120,7 +126,7 @@ func (c *Client) exchangeByHabit(ctx context.Context, req Request, x *Exchange) 
 	}
 	was := known.habit
 	onTrial := tried.requests > 0 && was != lacksHTTP2 && was != lacksHTTP1
-	if to.offersHTTP2 = was == getsHTTP2 || was == lacksHTTP1; onTrial {
+	if to.offersHTTP2 = was == getsHTTP2 && !req.wantsHTTP1(known) || was == lacksHTTP1; onTrial {
 		if tried.requests == 1 && c.trialFailures(req) >= maxTrialFailures && !known.hasServed(tried.nextByHTTP2) {
 			tried = trial{2, tried.firstStatus, !tried.nextByHTTP2, 0}
 		}
@@ -132,27 +138,32 @@ func (c *Client) exchangeByHabit(ctx context.Context, req Request, x *Exchange) 
 		return err
 	}
 	now, failed := was, err != nil || crawl.IsTrouble(x.Status) && !isRefusal(x.Status)
-	switch again := req.NewConnection; { // That is set when a URL is tried again.
+	switch {
 	case failed && onTrial:
 		otherServes := known.hasServed(!to.offersHTTP2)
 		if tried.requests == 1 && !namesProtocol(tried.firstStatus) && c.failTrial(req, err != nil || otherServes) && err != nil && otherServes {
 			now = lacking(to.offersHTTP2)
 		}
 	case failed && to.offersHTTP2:
-		if err != nil || again || !x.byHTTP2 || !known.servedHTTP2 {
+		if err != nil || req.HeadOnly || !x.byHTTP2 || !known.servedHTTP2 {
 			now = triesHTTP1
 		}
 	case failed:
-		if was != lacksHTTP2 && (was == triesHTTP1 || again) {
+		if was != lacksHTTP2 && (was == triesHTTP1 || req.NewConnection) { // That is set when a URL is tried again.
 			now = getsHTTP2 // If that is refused, a trial leads back.
 		}
-	case was == getsHTTP2 && !onTrial && x.byHTTP2 && x.Truncated == TruncatedDisconnect: // It may be the site's HTTP/2 that breaks off.
+	case was == getsHTTP2 && !onTrial && x.byHTTP2 && x.brokeOff(): // It may be the site's HTTP/2 that does.
 		now = triesHTTP1
 	default:
 		now = c.judgeAnswer(ctx, l, to.offersHTTP2, known, tried, x)
 	}
 	c.learn(l, was, now, !failed && x.Status/100 != 3 && !isRefusal(x.Status), x.byHTTP2)
 	return err
+}
+
+// brokeOff is also true of a body that has stalled.
+func (x *Exchange) brokeOff() bool {
+	return x.Truncated == TruncatedDisconnect || x.Truncated == TruncatedTime && !x.Live
 }
 
 // learn reads the record anew, since other requests may have added to it.
