@@ -13,6 +13,8 @@ The runs alternated on three cores of a crowded machine. [Entry 294](294-keep-co
 
 Since 76ead242 the crawl also asks for 711 URLs that the benchmark's sites lack. Their cost counts, and they do not.
 
+**The longer connections were taken back,** since they let a site swap more answers ([entry 310](310-a-check-of-connections.md)).
+
 ## Each change
 **Responses that waited for the CPU counted as pages to be stored.** At full speed a connection carried 2.2 URLs, although a visit has up to 32. We took that for the check of bug 510. But 7,300 of 7,975 checks came from a shortage of memory: the worker's 36 crawls each had about 8 MiB of responses waiting. So each crawl asked for an early commit with each page, and closed its connection to free pages in doubt. Neither frees a waiting response.
 

@@ -268,6 +268,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 294 | [Connections are kept by HTTP/2](294-keep-connections-by-http2.md) |
 | 295 | [Early commits, and the collector's pace](295-early-commits-and-the-collector.md) |
 | 297 | [Steady crawls and lines, in place of one stream for each worker](297-steady-crawls-and-lines.md) |
+| 310 | [An independent check of connections](310-a-check-of-connections.md) |
 
 ## Bugs
 Each bug that was known at format 8 or found since has a file in [bugs](bugs). An earlier one stands at the end of the decision that it changed. "Open" there means open at the time; the [known issues](../docs/known-issues.md) are those of today.

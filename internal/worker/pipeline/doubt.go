@@ -109,12 +109,10 @@ func (v *visit) hasFilledRoom() bool {
 	return len(v.awaited) > 0 && v.lent.ByteRoom > 0 && v.fetchedBytes >= v.lent.ByteRoom
 }
 
-// freeDoubted gives up the visit's connection if the memory of its pages in doubt is needed, since those cannot be stored.
-// While responses wait for the CPU, memory comes free without that.
-func (p *Pipeline) freeDoubted(v *visit) {
-	if p.ShouldFlush() || !p.HasMemory() && p.unread.Load() == 0 {
-		v.series.Settle()
-	}
+// endsDoubtEarly is true while the crawl's memory is short, since pages in doubt cannot be stored. Responses that
+// wait for the CPU count too: without them a busy worker's connections get longer, and a site's fault swaps more answers (journal 310).
+func (p *Pipeline) endsDoubtEarly() bool {
+	return p.ShouldFlush() || p.memory.NearLimit(0) || !p.HasMemory()
 }
 
 func (p *Pipeline) endSeries(v *visit) {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/share/memory"
-	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
 func TestPagesThatStandTogetherAreDeliveredInTheirOrder(t *testing.T) {
@@ -38,10 +37,21 @@ func TestOnlyPagesThatCanBeStoredAskForAnEarlyCommit(t *testing.T) {
 		if c.chargeUnread(waiting, size); c.HasMemory() || c.ShouldFlush() {
 			t.Errorf("while its responses wait, it has memory: %v, and asks: %v", c.HasMemory(), c.ShouldFlush())
 		}
-		resumed := c.resumed.Next()
 		c.Reserve(size)
-		if c.chargeUnread(waiting, 0); !c.ShouldFlush() || !wait.Closed(resumed) {
-			t.Errorf("once they are pages, it asks: %v, and its visits are woken: %v", c.ShouldFlush(), wait.Closed(resumed))
+		if c.chargeUnread(waiting, 0); !c.ShouldFlush() {
+			t.Error("once they are pages, it does not ask")
+		}
+	})
+}
+
+func TestResponsesThatWaitForTheCPUKeepConnectionsShort(t *testing.T) {
+	withRig(t, ample(t), nil, func(t *testing.T, r *rig) {
+		c := r.crawl("a")
+		waiting := &response{memory: c.Reserve(0)}
+		for size, want := range map[int64]bool{0: false, memory.MaxPagesBytes/2 + 1: true} {
+			if c.chargeUnread(waiting, size); c.endsDoubtEarly() != want || c.ShouldFlush() || !c.HasMemory() {
+				t.Errorf("with %d bytes, it ends them: %v, and asks for a commit: %v", size, c.endsDoubtEarly(), c.ShouldFlush())
+			}
 		}
 	})
 }
