@@ -23,3 +23,8 @@ Each coordinator has its own idea of when the former epoch ended. So a worker wh
 
 ## What is left
 A worker that is lost during a ride, or cut off after one, still holds up every new grant until its lease ends. So does any lost worker after a restore, as before.
+
+## Rides with 120 workers
+An independent check restarted the coordinators of 120 workers five times, with all processes on four cores. No site saw a rest that was too short.
+Nobody rode in the first restart. In the other four, every worker that was not frozen did. The likely reason is that the first had to open about 1,000 connections to the jurors within half a second, which the later ones found open.
+A connection is closed after at most a minute without a call, so real restarts are like the first. Keeping the connections open was not tried.
