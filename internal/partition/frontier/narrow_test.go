@@ -87,10 +87,17 @@ func TestTheHalvesOfASplitGiveOutEachPendingURLOnceAndKnowAllThatWereSeen(t *tes
 			for h.Add(crawl.Entry{}, linksOf(late[:500]...)); h.Stats().Unsieved > h.Stats().Filed; {
 				time.Sleep(time.Millisecond)
 			}
-			h.Add(crawl.Entry{}, linksOf(late[500:]...)) // The sieve is resting now.
-			h.commit()
+			var unsieved int64
+			for late = late[500:]; unsieved == 0 && len(late) > 0; late = late[50:] { // The sieve is resting now, or will be after these.
+				h.Add(crawl.Entry{}, linksOf(late[:50]...))
+				h.commit()
+				unsieved = h.Stats().Unsieved
+			}
 			h.Close()
-			if s := h.Stats(); s.Unsieved == 0 || s.Postponed == [Classes]int64{} || h.CountPutOff() == 0 || aside == 0 {
+			for _, unused := range late {
+				delete(pending, unused)
+			}
+			if s := h.Stats(); unsieved == 0 || s.Postponed == [Classes]int64{} || h.CountPutOff() == 0 || aside == 0 {
 				t.Fatalf("seed %d: it has %+v", seed, s)
 			}
 
@@ -134,7 +141,7 @@ func TestTheHalvesOfASplitGiveOutEachPendingURLOnceAndKnowAllThatWereSeen(t *tes
 				url := slices.Min(slices.Collect(maps.Keys(pending)))
 				t.Errorf("seed %d: %d URLs are not given out once, and %s is still owed %d times", seed, len(pending), url, pending[url])
 			}
-			if want := pages + 1000 + aside; discovered != want { // A seed that returns counts anew.
+			if want := int64(pages+1000-len(late)) + aside; discovered != want { // A seed that returns counts anew.
 				t.Errorf("seed %d: the halves have discovered %d URLs, want %d", seed, discovered, want)
 			}
 		})
