@@ -355,14 +355,18 @@ func (b *borrower) woundDownLocked() bool {
 
 // call repeats a request until it is answered, and returns when it was last sent.
 func (b *borrower) call(request *wire.ExchangeRequest) (reply *wire.ExchangeReply, sent time.Time, err error) {
-	ctx, cancel := context.WithTimeout(b.ctx, timing.BorrowerGivesUpAfter+b.grace)
+	grace := b.grace
+	if b.cfg.Session.Starved() { // It is slow to see the answer.
+		grace = timing.StarvedTTL - timing.LeaseTTL
+	}
+	ctx, cancel := context.WithTimeout(b.ctx, timing.BorrowerGivesUpAfter+grace)
 	defer cancel()
 	err = wait.Retry(ctx, nil, func() (err error) {
-		ctx, cancel := context.WithTimeout(ctx, exchangeTimeout+b.grace)
+		ctx, cancel := context.WithTimeout(ctx, exchangeTimeout+grace)
 		defer cancel()
 		sent = time.Now()
 		if reply, err = b.holder().Exchange(ctx, request); err != nil && b.ctx.Err() == nil {
-			b.cfg.unreached.doubt(b.cfg.Session.Context(), b.cfg.Network, b.holderAddress)
+			b.cfg.unreached.doubt(b.cfg.Session.Context(), b.cfg.Network, b.holderAddress, grace)
 		}
 		return err
 	})

@@ -19,8 +19,8 @@ type unreached struct {
 	confirmed map[string]bool // by address, for each that is being probed
 }
 
-// doubt follows a call that has failed. It probes the holder until that answers.
-func (u *unreached) doubt(ctx context.Context, network rpc.Network, address string) {
+// doubt follows a call that has failed. It probes the holder until that answers, and gives each probe so much grace.
+func (u *unreached) doubt(ctx context.Context, network rpc.Network, address string, grace time.Duration) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if _, probing := u.confirmed[address]; probing {
@@ -31,7 +31,7 @@ func (u *unreached) doubt(ctx context.Context, network rpc.Network, address stri
 		ctx, cancel := context.WithTimeout(ctx, probeHolderFor)
 		defer cancel()
 		for due := time.Now(); wait.Sleep(ctx, time.Until(due)); {
-			due = time.Now().Add(timing.ExchangeEvery)
+			due = time.Now().Add(timing.ExchangeEvery + grace)
 			probe, cancel := context.WithDeadline(ctx, due)
 			_, err := rpc.NewLenderClient(network.Conn(address)).AwaitVisit(probe, &rpc.AwaitVisitRequest{}) // of no crawl, so it does not wait
 			if cancel(); err == nil {

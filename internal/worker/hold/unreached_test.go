@@ -30,7 +30,7 @@ func TestAHolderCountsAsUnreachedOnlyWhileProbesFail(t *testing.T) {
 		}
 		rpc.RegisterLenderServer(net.Listen("well:1"), idleLender{})
 		for _, address := range []string{"well:1", "back:1", "gone:1"} {
-			c.cfg.unreached.doubt(t.Context(), net.From("borrower"), address)
+			c.cfg.unreached.doubt(t.Context(), net.From("borrower"), address, 0)
 		}
 		wantAfter(time.Second, "back:1", "gone:1")
 		rpc.RegisterLenderServer(net.Listen("back:1"), idleLender{})

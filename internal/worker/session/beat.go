@@ -20,13 +20,18 @@ import (
 	"github.com/harborlight/fairshare/internal/wire/timing"
 )
 
-// keepBeating beats whenever the permit runs low or a renewal is late, until the session ends. It goes on after
+// keepBeating beats whenever the permit runs low, until the session ends. It goes on after
 // the permit has run out, so that the lease outlasts a time without a ledger.
+//
+// No beat prolongs a long lease. Its worker beats only while renewals are refused, so that it can ride and serve as a juror.
+// Were it to beat whenever they are late, nodes that are short of CPU would get six times the calls.
 func (s *Session) keepBeating(held Assignments) {
 	for s.ctx.Err() == nil {
 		pause := min(s.permit.Leeway().Left()-s.lowPermit(), time.Until(s.RenewedAt().Add(timing.LateAfter)))
 		if pause <= 0 {
-			s.beat(held)
+			if s.refused.Load() || s.latest.Load().length() <= timing.ShortTTL {
+				s.beat(held)
+			}
 			pause = timing.BeatEvery
 		}
 		due := time.Now().Add(pause)

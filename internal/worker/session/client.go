@@ -33,6 +33,7 @@ type Client struct {
 	juror        juror
 	strained     declaration
 	starved      declaration
+	renewals     pace
 	advertised   atomic.Pointer[string]
 
 	mu      sync.Mutex // also guards each coordinator's calls and hangUp
@@ -148,12 +149,17 @@ func (c *complaints) cannotJoin(ch choice, err error) {
 // A method is one of a gRPC client's, such as rpc.LedgerClient.Commit.
 type method[Client, Request, Reply any] = func(Client, context.Context, Request, ...grpc.CallOption) (Reply, error)
 
+// timeout is how long a call to the ledger waits, if that is usually so long.
+func (c *Client) timeout(usual time.Duration) time.Duration {
+	return c.renewals.patience(usual, max(usual, timing.StarvedTTL))
+}
+
 // call makes one attempt at the chosen coordinator, and moves on to the next if that fails.
 func call[Request, Reply any](ctx context.Context, c *Client, timeout time.Duration, m method[rpc.LedgerClient, Request, Reply], request Request) (Reply, error) {
 	c.mu.Lock()
 	ch, calls := c.current, c.coordinator(c.current).calls
 	c.mu.Unlock()
-	attempt, cancel := context.WithTimeout(ctx, timeout)
+	attempt, cancel := context.WithTimeout(ctx, c.timeout(timeout))
 	defer cancel()
 	defer context.AfterFunc(calls, cancel)()
 	reply, err := m(c.ledger(ch), attempt, request)

@@ -16,11 +16,9 @@ import (
 )
 
 const (
-	// A call to the leader is given up after leaderTimeout. While the leader answers slowly, calls wait for slowFactor times as
-	// long as its answers have lately taken, up to maxLeaderTimeout. To give up and call again would only add to its work.
+	// A call to the leader is given up after leaderTimeout. While the leader answers slowly, calls wait for up to maxLeaderTimeout.
 	leaderTimeout    = time.Second
 	maxLeaderTimeout = timing.DismissAfter / 2
-	slowFactor       = 3
 
 	leaderRetry = 50 * time.Millisecond
 )
@@ -43,12 +41,15 @@ type term struct {
 	ctx     context.Context // ends, and so ends the calls to this leader, when there is another
 	end     context.CancelFunc
 	route   atomic.Pointer[route] // nil if there is no leader
-	slowest atomic.Int64          // of its latest answers, fading with each
+	answers pace
 }
 
 func (t *term) timeout() time.Duration {
-	return min(max(slowFactor*time.Duration(t.slowest.Load()), leaderTimeout), maxLeaderTimeout)
+	return t.answers.patience(leaderTimeout, maxLeaderTimeout)
 }
+
+// patience is the silence after which a way to this leader is in doubt.
+func (t *term) patience() time.Duration { return t.answers.patience(doubtAfter, maxLeaderTimeout) }
 
 func newLeader(ctx context.Context, network rpc.Network) *leader {
 	l := &leader{ctx: ctx, network: network, doubt: wait.NewSignal()}
@@ -91,11 +92,11 @@ func callLeader[Request, Reply any](t *term, timeout time.Duration, m method[rpc
 
 // askLeader makes one attempt at a call that the leader answers at once, and so shows whether the way to it works.
 func askLeader[Request, Reply any](l *leader, t *term, m method[rpc.LeaderClient, Request, Reply], request Request) (Reply, error) {
-	defer time.AfterFunc(doubtAfter, l.doubt.Raise).Stop()
+	defer time.AfterFunc(t.patience(), l.doubt.Raise).Stop()
 	began := time.Now()
 	reply, err := callLeader(t, t.timeout(), m, request)
 	if err == nil || status.Code(err) == codes.ResourceExhausted {
-		t.slowest.Store(max(int64(time.Since(began)), t.slowest.Load()/4*3))
+		t.answers.note(time.Since(began))
 	}
 	if err != nil {
 		l.doubt.Raise()

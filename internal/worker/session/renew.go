@@ -5,6 +5,9 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -44,9 +47,14 @@ type renewal struct {
 	generationSince time.Time // at the earliest; zero if that is not known
 }
 
+// length is how long the worker relies on the renewal.
+func (r *renewal) length() time.Duration {
+	return min(r.ttl, time.Duration(r.reply.TtlMs)*time.Millisecond)
+}
+
 // leeway is safe, as the leader counts from when it saw the renewal, which is after it was sent.
 func (r *renewal) leeway() Leeway {
-	ttl := min(r.ttl, time.Duration(r.reply.TtlMs)*time.Millisecond)
+	ttl := r.length()
 	if failpoint.On("endless-lease") {
 		ttl += time.Hour
 	}
@@ -119,6 +127,9 @@ func (s *Session) keepRenewing(held Assignments) {
 			}
 			switch {
 			case r.err != nil:
+				if status.Code(r.err) == codes.Unavailable {
+					s.refused.Store(true)
+				}
 				if r.choice == unanswered {
 					timer.Reset(renewRetry)
 				}
@@ -142,7 +153,7 @@ func (s *Session) keepRenewing(held Assignments) {
 
 // renew makes one call. Only a first call creates the lease, so that none can revive it once it has expired.
 func (s *Session) renew(ch choice, first bool, held Assignments, outcomes chan<- renewal) {
-	ctx, cancel := context.WithTimeout(s.ctx, max(timing.RenewTimeout, s.permit.Leeway().Left()))
+	ctx, cancel := context.WithTimeout(s.ctx, max(s.client.timeout(timing.RenewTimeout), s.permit.Leeway().Left()))
 	defer cancel()
 	lease := &wire.Lease{
 		Id: s.lease, Name: s.cfg.Name, Rack: s.cfg.Rack, Address: s.cfg.Address,
@@ -154,6 +165,7 @@ func (s *Session) renew(ch choice, first bool, held Assignments, outcomes chan<-
 	request := &wire.RenewRequest{Lease: lease, First: first, Held: held.Held()}
 	r.reply, r.err = s.client.ledger(ch).Renew(ctx, request)
 	if r.err == nil && !r.reply.Expired {
+		s.client.renewals.note(time.Since(r.sent))
 		s.lending.acknowledge(lease.Lending)
 		if !failpoint.On("renew-outdated") {
 			held.StopOutdated(request.Held, r.reply)
@@ -172,6 +184,7 @@ func (s *Session) extend(r renewal, held Assignments) {
 		r.reply.Generation, r.generationSince = earlier.reply.Generation, earlier.generationSince
 	}
 	s.latest.Store(&r)
+	s.refused.Store(false)
 	s.client.juror.turnedAway.Store(nil)
 	// A restored ledger cannot tell whether the lease had expired, and the gate had given its hosts to others.
 	formerEnded := time.Now().Add(-time.Duration(r.reply.FormerEndedMs) * time.Millisecond)

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// doubtAfter is the silence after which a way to the leader is in doubt. A new crawl may wait for three of them.
+	// doubtAfter is the silence after which a way to the leader is in doubt, unless answers have lately been that slow. A new crawl may wait for three of them.
 	doubtAfter = 200 * time.Millisecond
 	// relayFor is how long a worker uses another coordinator before it tries the direct way again.
 	relayFor = 5 * time.Second
@@ -68,12 +68,13 @@ func (s *Session) keepRouting() {
 
 // chooseRoute reports whether the leader answered. It prefers the direct way, and keeps the present one if neither works.
 func (s *Session) chooseRoute(t *term) bool {
-	ctx, cancel := context.WithTimeout(t.ctx, leaderTimeout)
+	patience := t.patience()
+	ctx, cancel := context.WithTimeout(t.ctx, max(leaderTimeout, 3*patience))
 	defer cancel()
 	answers := func(answered <-chan struct{}) bool {
 		select {
 		case <-answered:
-		case <-time.After(doubtAfter):
+		case <-time.After(patience):
 		case <-ctx.Done():
 		}
 		return wait.Closed(answered)
