@@ -84,6 +84,14 @@ type stall struct{ began, ended time.Time }
 func (w *worker) cannotWork(time.Time) time.Duration     { return max(w.store, w.disk, w.web) }
 func (w *worker) outOfTouch(now time.Time) time.Duration { return now.Sub(w.heard) + w.unanswered }
 
+// dismissAfter is longer for a starved worker, whose calls are late. Others would have to load its crawls, with CPU that is short.
+func (w *worker) dismissAfter() time.Duration {
+	if w.record.Lease.Starved%2 == 1 {
+		return timing.DismissAfter + timing.StarvedGrace
+	}
+	return timing.DismissAfter
+}
+
 // Join adds a lease, or takes a change to its record.
 func (b *Board) Join(now time.Time, record *wire.LeaseRecord) {
 	b.mu.Lock()
@@ -198,7 +206,7 @@ func (b *Board) Judge(now time.Time) (verdicts []Verdict) {
 			w.excusedFromDismissal = now
 		}
 		switch reason := w.reasonToBar(storePatience); {
-		case !w.record.Dismissed && min(w.outOfTouch(now), now.Sub(w.excusedFromDismissal)) >= timing.DismissAfter:
+		case !w.record.Dismissed && min(w.outOfTouch(now), now.Sub(w.excusedFromDismissal)) >= w.dismissAfter():
 			verdicts = append(verdicts, Verdict{Lease: w.record.Lease, Action: Dismiss})
 		case !w.record.Barred && reason != "" && now.Sub(w.excusedFromBar) >= timing.BarAfter:
 			verdicts = append(verdicts, Verdict{Lease: w.record.Lease, Action: Bar, Reason: reason})

@@ -22,6 +22,8 @@ const (
 	// StarvedTTL takes its place for a worker whose cores are short. Its loans last as long, so that a late call
 	// keeps requests from beginning and aborts none.
 	StarvedTTL = 3 * LeaseTTL
+	// StarvedGrace is how much longer than usual others wait for such a worker, and it for them.
+	StarvedGrace = StarvedTTL - LeaseTTL
 	// BeatBelow is what is left of a short lease when a renewal is late, and the worker begins to beat.
 	BeatBelow = ShortTTL - ClockMargin - RenewEvery - StrainedAfter
 	// LenderBeatsBelow takes its place while the worker lends.
@@ -91,7 +93,7 @@ const (
 	WebDownWithin = 2 * ProbeAfter
 
 	// DismissAfter is how long a worker may be out of touch with the leader, either way, before
-	// it loses its lease. Until then the gate can take no host back from it.
+	// it loses its lease. Until then the gate can take no host back from it. A starved worker has StarvedGrace more.
 	DismissAfter = 2 * WellBelow
 	// OutOfTouchAfter is when the worker itself concludes that, and wants no crawls under its next lease.
 	OutOfTouchAfter = DismissAfter - 2*RenewEvery

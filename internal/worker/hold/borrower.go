@@ -357,7 +357,7 @@ func (b *borrower) woundDownLocked() bool {
 func (b *borrower) call(request *wire.ExchangeRequest) (reply *wire.ExchangeReply, sent time.Time, err error) {
 	grace := b.grace
 	if b.cfg.Session.Starved() { // It is slow to see the answer.
-		grace = timing.StarvedTTL - timing.LeaseTTL
+		grace = timing.StarvedGrace
 	}
 	ctx, cancel := context.WithTimeout(b.ctx, timing.BorrowerGivesUpAfter+grace)
 	defer cancel()
