@@ -70,6 +70,7 @@ func (s *Session) beat(held Assignments) {
 			if err != nil || int(answers.Add(1)) != quorum {
 				return
 			}
+			s.refused.Store(false)
 			if timing.Strains(time.Since(sent)) {
 				s.Strain()
 			}

@@ -68,7 +68,7 @@ type Session struct {
 	joined   chan struct{} // closed by the first renewal
 	renewNow wait.Signal
 	latest   atomic.Pointer[renewal] // of those that were answered
-	refused  atomic.Bool             // a coordinator has refused a renewal since that one
+	refused  atomic.Bool             // a coordinator has refused a renewal since then, and since the last beat that most answered
 	riddenOn atomic.Pointer[renewal] // the latest that a ride has followed
 	draining atomic.Bool
 
