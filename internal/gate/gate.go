@@ -81,6 +81,8 @@ type session struct {
 	unheard  bool // it has yet to report all its claims to this gate
 	silent   bool // it let an offer lapse, and has not called since
 	notified bool // it is in Gate.toNotify
+	patient  bool // a patient request of its is being handled
+	held     bool // that request has been heard, and its reply put off
 }
 
 // A sentOrder is what must be undone if a reply turns out to be lost.
@@ -204,24 +206,33 @@ func (g *Gate) Handle(now time.Time, req *wire.GateRequest) *wire.GateReply {
 
 // HandleAll is Handle for several agents at once. A host that many of them speak of is settled only
 // once, so each report costs less the more there are.
+//
+// The reply to a patient request is nil if a crawl that is starting waits for the inventory. The caller
+// should then pass the same request again, once the lease has orders or after a short while.
 func (g *Gate) HandleAll(now time.Time, requests []*wire.GateRequest) []*wire.GateReply {
 	g.now = g.clock.instant(now)
 	replies := make([]*wire.GateReply, len(requests))
 	for i, req := range requests {
 		replies[i] = &wire.GateReply{Epoch: g.epoch}
-		if s := g.sessions[req.Lease]; s != nil && req.Epoch == g.epoch && req.Sequence > s.sequence {
+		switch s := g.sessions[req.Lease]; {
+		case s == nil || req.Epoch != g.epoch:
+		case req.Sequence > s.sequence:
 			g.hearRequest(s, req)
-			replies[i].Sequence = req.Sequence
+			replies[i].Sequence, s.patient, s.held = req.Sequence, req.Patient, false
+		case req.Sequence == s.sequence && s.held:
+			replies[i].Sequence, s.held = req.Sequence, false
 		}
 	}
 	unlisted := len(g.inventory.unlisted)
 	g.settleTouched()
 	defer g.provisional.putBack(g.provisional.give(g.inventory.unlisted[unlisted:]))
 	for i, reply := range replies {
-		if s := g.sessions[requests[i].Lease]; reply.Sequence > 0 && reply.Sequence == s.sequence {
-			g.giveOrders(s, reply)
-		} else {
+		if s := g.sessions[requests[i].Lease]; reply.Sequence == 0 || reply.Sequence != s.sequence {
 			reply.Sequence = 0 // Its agent has called again, so it has given up on this reply.
+		} else if s.patient = false; s.held {
+			replies[i] = nil
+		} else {
+			g.giveOrders(s, reply)
 		}
 	}
 	return replies

@@ -9,6 +9,9 @@ package gate
 //
 // The third rule holds up only hosts that the inventory does not mention, since no others are granted provisionally.
 // It ends when every lease has been heard.
+//
+// A worker that is short of CPU would find such a grant lapsed, and have to call again. So its requests
+// are patient: the reply waits for the inventory, which takes far less time than another call.
 
 import (
 	"time"
@@ -67,16 +70,24 @@ func (p *provisionalGrants) noteSaved() {
 // give settles those of some unlisted hosts that may be granted provisionally. Their orders must be sent at once, before putBack.
 func (p *provisionalGrants) give(unlisted []*host) (given []*host) {
 	g := p.gate
-	if own := g.Barriers.Own; own.IsZero() || g.now > g.clock.instant(own)+provisionalWithin {
-		return nil
-	}
+	leads := !g.Barriers.Own.IsZero() && g.now <= g.clock.instant(g.Barriers.Own)+provisionalWithin
 	for _, h := range unlisted {
-		if p.mayGive(h) {
+		if !holdReplies(h) && leads && p.mayGive(h) {
 			g.settle(h)
 			h.touched, h.provisional, given = false, true, append(given, h)
 		}
 	}
 	return given
+}
+
+// holdReplies puts off those to patient requests whose starting crawls wait for the host, and reports whether there are any.
+func holdReplies(h *host) (held bool) {
+	for _, c := range h.waiting() {
+		if s := c.table.session; s != nil && s.patient && c.table.starting {
+			s.held, held = true, true
+		}
+	}
+	return held
 }
 
 // putBack has the hosts wait for the inventory again. Their next orders confirm the grants.

@@ -43,7 +43,10 @@ func (s *sim) spoilProvisional(g *Gate) {
 
 // stampede has several crawls start at each new host just as leaders change, on workers of which some then lose touch or die.
 func stampede(seed uint64, b bug) *sim {
-	s := newSim(simConfig{seed: seed, workers: 4, bug: b, inventories: true, quickStarts: true})
+	return newSim(simConfig{seed: seed, workers: 4, bug: b, inventories: true, quickStarts: true}).stampede()
+}
+
+func (s *sim) stampede() *sim {
 	s.loss, s.oneWay, s.patience = pick(s, 0, 0, 0.05), pick(s, ms, 10*ms), pick(s, 0, 0, 2*second)
 	s.run(second)
 	for i := range 12 {
@@ -76,6 +79,31 @@ func TestPolitenessHoldsWithProvisionalGrants(t *testing.T) {
 	judgeStorms(t, func(seed uint64) *sim {
 		return newSim(simConfig{seed: seed, workers: 4, inventories: true, quickStarts: true, mixed: seed%2 == 0}).storm()
 	})
+}
+
+func TestPolitenessHoldsWithRepliesThatAreHeldBack(t *testing.T) {
+	judgeStorms(t, func(seed uint64) *sim {
+		s := newSim(simConfig{seed: seed, workers: 4, inventories: true, quickStarts: true, patient: true}).stampede()
+		if s.held == 0 {
+			t.Errorf("seed %d: no reply was held back", seed)
+		}
+		return s
+	})
+}
+
+func TestAPatientRequestIsAnsweredWithALastingGrant(t *testing.T) {
+	s, visit := quickSim()
+	var first *wire.GateOrder
+	s.bug.request = func(req *wire.GateRequest) { req.Patient = true }
+	s.bug.reply = func(reply *wire.GateReply) {
+		if first == nil && len(reply.Orders) > 0 {
+			first = reply.Orders[0]
+		}
+	}
+	visit(5 * second)
+	if s.run(second); s.held != 1 || first == nil || first.Provisional || len(s.log) != 1 || s.log[0].cut {
+		t.Errorf("%d replies were held back, the first order was %v, and the requests were %v", s.held, first, s.log)
+	}
 }
 
 func TestAuditCatchesPlantedBugsOfProvisionalGrants(t *testing.T) {

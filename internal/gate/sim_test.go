@@ -39,6 +39,7 @@ type simConfig struct {
 	mixed       bool // its storm has embeds: see mixedStorm
 	inventories bool // gates keep them, and inherit them
 	quickStarts bool // leaders pulse, and new crawls take provisional grants
+	patient     bool // a request may be so, and a reply that is held back is asked for again after up to 100 ms
 }
 
 // A bug breaks the protocol from outside, to show that the audit would notice.
@@ -54,6 +55,8 @@ type bug struct {
 }
 
 type sim struct {
+	held int // replies
+
 	simConfig
 	rng    *rand.Rand
 	now    time.Duration
@@ -178,6 +181,7 @@ func (s *sim) call(w *worker) {
 	s.calls++
 	l, over := w.leader, false
 	req := w.agent.Request(s.timeAt(w), l.gate.epoch)
+	req.Patient = s.patient && s.chance(0.7)
 	if s.bug.request != nil {
 		s.bug.request(req)
 	}
@@ -202,13 +206,18 @@ func (s *sim) call(w *worker) {
 	if s.chance(s.loss) {
 		transit = s.between(0, 3*callTimeout)
 	}
-	s.after(transit, func() {
+	var handle func()
+	handle = func() {
 		if !s.connected(l, w) {
 			return
 		}
 		s.spoilProvisional(l.gate)
 		reply := l.gate.Handle(s.time(), req)
-		s.tickGate(l)
+		if s.tickGate(l); reply == nil {
+			s.held++
+			s.after(s.between(0, 100*ms), handle)
+			return
+		}
 		if s.bug.reply != nil {
 			s.bug.reply(reply)
 		}
@@ -219,7 +228,8 @@ func (s *sim) call(w *worker) {
 			}
 			s.after(back, func() { finish(reply) })
 		}
-	})
+	}
+	s.after(transit, handle)
 }
 
 func (s *sim) tickGate(l *leader) {

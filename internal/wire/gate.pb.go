@@ -30,6 +30,7 @@ type GateRequest struct {
 	Answered      int64                  `protobuf:"varint,4,opt,name=answered,proto3" json:"answered,omitempty"` // the last request whose reply arrived; no other ever will
 	Complete      bool                   `protobuf:"varint,5,opt,name=complete,proto3" json:"complete,omitempty"` // this epoch's gate has now been told of every claim
 	Tables        []*GateTable           `protobuf:"bytes,6,rep,name=tables,proto3" json:"tables,omitempty"`
+	Patient       bool                   `protobuf:"varint,7,opt,name=patient,proto3" json:"patient,omitempty"` // its calls are so slow that a provisional grant would lapse, so the reply may wait for a lasting one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -104,6 +105,13 @@ func (x *GateRequest) GetTables() []*GateTable {
 		return x.Tables
 	}
 	return nil
+}
+
+func (x *GateRequest) GetPatient() bool {
+	if x != nil {
+		return x.Patient
+	}
+	return false
 }
 
 // GateTable holds reports from one crawl's table.
@@ -1266,14 +1274,15 @@ const file_gate_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"gate.proto\x12\tfairshare\x1a\n" +
-	"head.proto\x1a\vvisit.proto\"\xbb\x01\n" +
+	"head.proto\x1a\vvisit.proto\"\xd5\x01\n" +
 	"\vGateRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x03R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x03R\bsequence\x12\x1a\n" +
 	"\banswered\x18\x04 \x01(\x03R\banswered\x12\x1a\n" +
 	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x12,\n" +
-	"\x06tables\x18\x06 \x03(\v2\x14.fairshare.GateTableR\x06tables\"\x9d\x03\n" +
+	"\x06tables\x18\x06 \x03(\v2\x14.fairshare.GateTableR\x06tables\x12\x18\n" +
+	"\apatient\x18\a \x01(\bR\apatient\"\x9d\x03\n" +
 	"\tGateTable\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x14\n" +
 	"\x05crawl\x18\x02 \x01(\tR\x05crawl\x12\x14\n" +

@@ -1,7 +1,9 @@
 package health
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -127,5 +129,23 @@ func TestAWorkerIsToldOfACutOnlyWhileTheStoreServesOthersPromptly(t *testing.T) 
 		if got := board.CutFromStore(now.Add(c.probe), "w0"); got != c.want || board.CutFromStore(now.Add(time.Minute), "w0") {
 			t.Errorf("%s: it is told so: %v, or still a minute later", name, got)
 		}
+	}
+}
+
+func TestAStarvedWorkerIsDismissedLater(t *testing.T) {
+	var board Board
+	start, dismissed := time.Unix(1e9, 0), map[string]time.Duration{}
+	for _, lease := range []*wire.Lease{{Id: "a"}, {Id: "b"}, {Id: "silent"}, {Id: "starved", Starved: 1}} {
+		board.Join(start, &wire.LeaseRecord{Lease: lease})
+	}
+	for after := time.Duration(0); after < time.Minute; after += time.Second {
+		board.Hear(start.Add(after), &wire.Usage{Lease: "a"})
+		board.Hear(start.Add(after), &wire.Usage{Lease: "b"})
+		for _, v := range board.Judge(start.Add(after)) {
+			dismissed[v.Lease.Id] = cmp.Or(dismissed[v.Lease.Id], after)
+		}
+	}
+	if want := map[string]time.Duration{"silent": 5 * time.Second, "starved": 11 * time.Second}; !maps.Equal(dismissed, want) {
+		t.Errorf("dismissed: %v, want %v", dismissed, want)
 	}
 }

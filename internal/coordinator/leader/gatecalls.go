@@ -40,7 +40,7 @@ type gateCall struct {
 	ctx     context.Context
 	came    time.Time
 	request *wire.GateRequest
-	reply   chan *wire.GateReply // gets nil if the call is dropped, which to its agent is a lost request
+	reply   chan *wire.GateReply // gets nil if the gate holds the reply back. It is closed if the call is dropped, which to its agent is a lost request
 }
 
 func (q *gateCalls) add(ctx context.Context, request *wire.GateRequest) gateCall {
@@ -64,7 +64,7 @@ func (q *gateCalls) take(now time.Time) (batch []gateCall, requests []*wire.Gate
 	for reports := 0; taken < len(q.calls) && reports < batchReports; taken++ {
 		call := q.calls[taken]
 		if deadline, ok := call.ctx.Deadline(); call.ctx.Err() != nil || ok && deadline.Sub(now) < replyMargin {
-			call.reply <- nil
+			close(call.reply)
 			continue
 		}
 		batch, requests = append(batch, call), append(requests, call.request)

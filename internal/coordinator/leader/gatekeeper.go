@@ -26,6 +26,8 @@ const (
 	// inventoryPace is the least time between two writes of the inventory. It also bounds
 	// the parts, which a fresh one deletes in one transaction.
 	inventoryPace = 10 * time.Millisecond
+	// holdReplyFor is the longest that the reply to a patient request waits for the inventory. The worker's other crawls wait too.
+	holdReplyFor = 100 * time.Millisecond
 )
 
 // gatekeeper gives the leader's gate a clock, a lock, bells for the workers that
@@ -96,7 +98,9 @@ func (k *gatekeeper) serve() {
 	lag, allowance := k.calls.load()
 	k.gate.Lag, k.gate.Barriers.Own = lag, k.term.LastPulse()
 	for i, reply := range k.gate.HandleAll(now, requests) {
-		reply.Allowance = allowance
+		if reply != nil {
+			reply.Allowance = allowance
+		}
 		calls[i].reply <- reply
 	}
 	if next := k.gate.Tick(now); !next.IsZero() {
@@ -138,11 +142,16 @@ func (k *gatekeeper) leave(lease string) {
 func (k *gatekeeper) handle(ctx context.Context, request *wire.GateRequest) (*wire.GateReply, error) {
 	call := k.calls.add(ctx, request)
 	select {
-	case reply := <-call.reply:
-		if reply == nil {
+	case reply, served := <-call.reply:
+		if !served {
 			return nil, errTooLate
+		} else if reply != nil {
+			return reply, nil
 		}
-		return reply, nil
+		held, cancel := context.WithTimeout(ctx, holdReplyFor)
+		defer cancel()
+		_, _ = k.await(held, request.Lease)
+		return k.handle(ctx, request) // The gate holds a reply back only once.
 	case <-k.ended:
 		return nil, ledger.ErrDeposed
 	case <-ctx.Done():

@@ -57,7 +57,9 @@ func (g *gateLink) exchange() error {
 		return errNoLeader // the agent is not asked for a request that cannot be sent
 	}
 	sent := time.Now()
-	reply, err := askLeader(g.leader, t, rpc.LeaderClient.Gate, g.agent.Request(sent, t.epoch))
+	request := g.agent.Request(sent, t.epoch)
+	request.Patient = t.answers.patience(0, maxLeaderTimeout) > gate.LapseAfter // A grant and its confirmation take two calls.
+	reply, err := askLeader(g.leader, t, rpc.LeaderClient.Gate, request)
 	if err != nil {
 		return err
 	}
