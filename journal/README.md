@@ -47,6 +47,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 42 | [A cluster that is short of CPU begins less](42-short-of-cpu.md) |
 | 77 | [Stalls are repaid within the window](77-repaying-stalls.md) |
 | 78 | [CPU is divided like slots](78-cpu-as-slots.md) |
+| 306 | [A node that is slow is not gone](306-slow-is-not-gone.md) |
 | 140 | [Crawls that cannot be repaid go first](140-crawls-that-cannot-be-repaid.md) |
 
 | | Politeness |

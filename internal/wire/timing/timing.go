@@ -30,7 +30,7 @@ const (
 	LenderBeatsBelow = ShortTTL - ClockMargin - BeatEvery
 	// BeatEvery is the least time between two beats.
 	BeatEvery = RenewEvery / 2
-	// LateAfter is the age of its last renewal at which a worker beats, however long its lease is, so that it can serve as a juror.
+	// LateAfter is the age of its last renewal at which a worker that is being refused beats, however long its lease is, so that it can serve as a juror.
 	LateAfter = RenewEvery + StrainedAfter
 	// RideFor is how long after its last renewal a jury can keep a worker fetching. It is also how long the ledger waits for a jury that it cannot ask.
 	RideFor = 4 * LeaseTTL
