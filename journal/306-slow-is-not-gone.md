@@ -34,7 +34,7 @@ Each row is one run, in the order in which they ran, from 45 s to 80 s. The mach
 
 | starved | code | p50 | p99 | pages saved | leases lost |
 |---|---|---|---|---|---|
-| workers | before | 2.3 s | 11.0 s | | |
+| workers | before | 2.3 s | 11.0 s | 17,028 | 15 |
 | workers | fewer beats and probes of the leader | 3.0 s | 20.8 s | 14,182 | 20 |
 | workers | all but patient requests | 2.1 s | 10.2 s | 19,528 | 0 |
 | coordinators | before | 0.10 s | 4.1 s | 25,083 | 3 |
