@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -78,6 +79,19 @@ func TestACrawlIsPausedByThePendingURLsOfAllItsParts(t *testing.T) {
 			t.Errorf("with a max_frontier of %d it ends by %v", limit, got)
 		}
 	}
+}
+
+func TestAPausedCrawlHasCountedTheLinksInItsMail(t *testing.T) {
+	r := Open(time.Time{}, Settings{Limits: crawl.Limits{MaxFrontier: new(int64(11))}, Run: true, Parts: 2}, nil, nil)
+	sender := reportOf(1, &wire.Position{Saved: 1, Discovered: 7}, nil)
+	sender.State, sender.OutboxThrough = &wire.PartState{LastBatch: 1}, 1
+	sender.Outbox = []*wire.Batch{{Sequence: 1, Parcels: []*wire.Parcel{{Bucket: wire.AllBuckets - 1, Links: 5}}}}
+	adoptAll(t, r, time.Time{}, sender, reportOf(2, &wire.Position{Discovered: 6}, nil))
+	var breach error
+	if c := r.BeginCommit(time.Time{}, true); c.Ending == wire.Ending_PAUSE {
+		breach = fmt.Errorf("the root leaves with %d URLs discovered, before its mail is taken", c.Position.Discovered)
+	}
+	knownbug.Shows(t, "2728", breach)
 }
 
 func TestAStoppedRootWaitsOnlyForPartsThatStillReport(t *testing.T) {

@@ -1,0 +1,14 @@
+# 2728. A divided crawl that is paused has not counted the links between its parts
+
+Status: open
+Still wrong: While `max_frontier` has paused a divided crawl, its `discovered` and `pending` lack the links that were on their way between parts. No link is lost.
+
+**Found by** an independent check, which ran `lab/promises` with every crawl divided into three parts. Promise 34 broke.
+
+**Showed as** 2,320 URLs discovered where the saved pages named 3,674, without any fault. A whole crawl of the same sites showed 620 of 620. The divided crawl had also saved 1,475 pages before it paused, and the whole one 217.
+
+**Cause.** The root pauses the crawl by its last commit, as soon as the parts' pending URLs add up to more than the limit. It is then gone, so the mail is neither delivered nor counted. After a suspension the root stays until its parts have counted.
+
+**Fix.** None was attempted. The root should stop its parts first, and pause the crawl when they have taken all mail.
+
+**Test.** `TestAPausedCrawlHasCountedTheLinksInItsMail` in `internal/partition/root` is expected to fail.
