@@ -177,7 +177,13 @@ func (c *http2Conn) readFrame() error {
 	}
 	switch frame := frame.(type) {
 	case *http2.MetaHeadersFrame:
-		return s.takeFields(frame)
+		err := s.takeFields(frame)
+		if s.hasHead && fieldsBytes(frame) > http2Bytes { // The decoder would keep a buffer as large, for which no slot has room.
+			c.frames.ReadMetaHeaders, c.goingAway = nil, true
+		}
+		return err
+	case *http2.HeadersFrame: // trailers, once the decoder is gone
+		s.ended = s.ended || frame.StreamEnded()
 	case *http2.DataFrame:
 		if c.widen(0, &c.unreported, frame.Length); s.ended {
 			break
@@ -225,6 +231,14 @@ func (c *http2Conn) widen(id uint32, unreported *int, received uint32) {
 	}
 }
 
+// fieldsBytes is a little more than the fields take in the syntax of HTTP/1.1.
+func fieldsBytes(frame *http2.MetaHeadersFrame) (n int) {
+	for _, field := range frame.Fields {
+		n += int(field.Size())
+	}
+	return n
+}
+
 // takeFields drops interim responses and trailers, for which the record has no place.
 func (s *http2Stream) takeFields(frame *http2.MetaHeadersFrame) error {
 	status, _ := strconv.Atoi(frame.PseudoValue("status"))
@@ -233,10 +247,12 @@ func (s *http2Stream) takeFields(frame *http2.MetaHeadersFrame) error {
 	case frame.Truncated:
 		return errHugeHeader
 	default:
-		head := fmt.Appendf(nil, "HTTP/1.1 %d %s\r\n", status, http.StatusText(status))
+		head := fmt.Appendf(make([]byte, 0, fieldsBytes(frame)), "HTTP/1.1 %d %s\r\n", status, http.StatusText(status))
 		for _, field := range frame.RegularFields() { // The framer has refused any with a line's end in it.
 			if !isOfConnection(field.Name) {
-				head = fmt.Appendf(head, "%s: %s\r\n", field.Name, field.Value)
+				for _, part := range [...]string{field.Name, ": ", field.Value, "\r\n"} {
+					head = append(head, part...)
+				}
 			}
 		}
 		s.unread, s.hasHead = append(head, "\r\n"...), true

@@ -109,6 +109,42 @@ func TestASiteWhoseHTTP2StallsIsAskedByHTTP1(t *testing.T) {
 	}
 }
 
+func TestAConnectionKeepsNoDecoderAfterAHugeHeader(t *testing.T) {
+	huge := strings.Repeat("x", 2*http2Bytes)
+	site, client, conns := secureSite(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Huge", huge)
+		io.WriteString(w, "whole")
+		w.(http.Flusher).Flush()
+		w.Header().Set(http.TrailerPrefix+"Huge", huge)
+	}, "h2")
+	for range 2 {
+		x, got := contentOf(t, client, Request{URL: site.URL + "/"})
+		if got != "whole" || x.Truncated != "" || x.Header("Huge") != huge {
+			t.Errorf("got %q, truncated by %q, after %d bytes", got, x.Truncated, len(x.Head()))
+		}
+		if client.idle.byAge.Back().Value.(*conn).http2.frames.ReadMetaHeaders != nil {
+			t.Error("the decoder is kept")
+		}
+	}
+	if conns.Load() != 2 {
+		t.Errorf("the site got %d connections", conns.Load())
+	}
+}
+
+func TestAResponseWithAHugeHeaderGoesOnInAFile(t *testing.T) {
+	huge, body := strings.Repeat("x", maxHeadBytes*3/4), strings.Repeat("0123456789", 20_000)
+	for _, protocol := range []string{"h2", "http/1.1"} {
+		site, client, _ := secureSite(t, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Huge", huge)
+			io.WriteString(w, body)
+		}, protocol)
+		x := mustFetch(t, client, Request{URL: site.URL + "/"})
+		if got, _ := x.Content(1 << 20); string(got) != body || x.Header("Huge") != huge || x.wire.file == nil {
+			t.Errorf("by %s it has %d bytes, and a file: %v", protocol, len(got), x.wire.file != nil)
+		}
+	}
+}
+
 // Each try is made by another worker, which knows nothing of the earlier ones.
 func TestTheTriesOfAURLTakeTurnsBetweenTheProtocols(t *testing.T) {
 	for failures, want := range []string{"h2", "http/1.1", "h2", "http/1.1"} {

@@ -206,6 +206,7 @@ func (x *Exchange) readBody(r io.Reader, maxBytes int64) (reusable bool, err err
 		return false, x.wire.finish(len(x.wire.tail) - len(x.head))
 	}
 	x.framing, reusable = x.chooseFraming()
+	x.wire.lean = len(x.head) > smallBytes
 	body := bodyTracker{framing: x.framing, payloadLeft: maxBytes, framingLeft: min(maxBytes, math.MaxInt64/2) + framingSlackBytes}
 	surplus := body.consume(x.wire.tail[len(x.head):])
 	for !body.ended() && err == nil {

@@ -72,6 +72,7 @@ type spool struct {
 	file      *os.File
 	fileBytes int64
 	tail      []byte
+	lean      bool // it goes on in a file with a small buffer, since a copy of its header takes the memory
 
 	reserve func(size int64) error // if set, asked before the file grows
 	yield   func()                 // if set, called before each read of a finished spool
@@ -79,9 +80,13 @@ type spool struct {
 
 // fill reads once from r, and returns what that added to the end of tail.
 func (s *spool) fill(r io.Reader) ([]byte, error) {
-	if len(s.tail) == MemoryBytes {
+	if len(s.tail) == MemoryBytes || s.lean && len(s.tail) >= smallBytes {
 		if err := s.flush(); err != nil {
 			return nil, err
+		}
+		if s.lean {
+			s.storage.release(s.tail)
+			s.tail = s.storage.buffer(smallBytes)
 		}
 	} else if len(s.tail) == cap(s.tail) {
 		s.tail = s.storage.grow(s.tail)
