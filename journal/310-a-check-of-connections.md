@@ -25,5 +25,22 @@ Our first fix gave only pages their try by HTTP/1.1. The `HEAD` that tests a hos
 
 Six crawls of nginx ran while it was reloaded, its workers were killed, one of our workers was killed and another paused. All 480 files were saved once and whole.
 
+## Memory
+| the peak of a worker of 512 MiB | b210c05 | with the new pace |
+|---|---|---|
+| `lab run hostile` | | 265 |
+| `lab run giant-frontier`, cut to three minutes, three workers and 5 million URLs | | 211 |
+| 64 slots: slow files, huge headers and 1,000 sound hosts | | 319 |
+| the same with 500 slots | 448 | 468 |
+| 500 slow files that all have huge headers, by HTTP/1.1 | **526, 540** | **546**; after [2757](bugs/2757-huge-headers-pass-the-memory.md), 394 |
+| the same where HTTP/2 is offered | 438 | **541**; after 2757, 494, 461, 501 |
+
+We first blamed HTTP/2's decoder, and then the collector's pace. But the old pace gave 531 and 562 MiB, and a limit of 64 KiB on HTTP/2's headers gave 538. So the pace stays. The last row leaves little room.
+
+## Why the benchmark's builds did different work
+Both differences come from linked files (563a828c).
+- **711 unknown URLs in `fast`.** The corpus points 8% of its links at a host that serves nothing, and keeps their texts. Some end in `.pdf`, and others say "Download the ebook". So the crawls asked for those as files, as the manual says. The benchmark now sets `linked_files` to `in_scope`, and `fast` fails on any unknown URL.
+- **Fewer bytes in `polite`.** A page's links to files are now queued after its other links. In the first 20 s, 76ead242 fetched 34 PDFs and films of 51 MB, and the new build none. No request is wasted. But the new build's mix is lighter, 43 KB for a URL against 61, so its polite figures flatter it.
+
 ## The changed tests
 The five tests that entry 294 lists are as strict as before. Four run their old case after putting the line on HTTP/1.1, and the fifth allows fewer connections.
