@@ -90,10 +90,15 @@ func (s *s3) findClaimOrCopy(ctx context.Context, gw *gateway, client *minio.Cor
 	})
 }
 
-// findAny runs a contest of a proof. At a silent gateway, each further name gets one short connection, lest those pile up.
+// findAny runs a contest of a proof. At a silent gateway, all proofs together get one short connection for each further name, lest those pile up.
 func (s *s3) findAny(ctx context.Context, gw *gateway, client *minio.Core, c contest, find func(context.Context, *minio.Core, string) (string, error)) (version string, _ error) {
 	return race(ctx, s.proofs, c, func(ctx context.Context, name string) (string, error) {
 		if name != c.names[0] && gw.isSilent() {
+			done, err := gw.awaitTurn(ctx, name, 1)
+			if err != nil {
+				return "", err
+			}
+			defer done()
 			ctx, cancel := context.WithTimeout(ctx, proofOverdue)
 			defer cancel()
 			return find(ctx, cmp.Or(gw.direct, client), name)

@@ -48,6 +48,7 @@ type gateway struct {
 	claimVersion  atomic.Value              // a string: see findClaim
 	served        atomic.Pointer[time.Time] // any request, last
 	overdueProofs atomic.Int32              // see awaitProof
+	turns         sync.Map                  // see awaitTurn
 
 	logMu    sync.Mutex
 	reminder wait.Reminder

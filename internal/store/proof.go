@@ -93,6 +93,13 @@ func (s *s3) guardDials(gw *gateway, transport http.RoundTripper) (guarded, dire
 		return shared.DialContext(ctx, network, cmp.Or(reached, address))
 	}
 	own.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if gw.overdueProofs.Load() == 0 && gw.isSilent() {
+			done, err := gw.awaitTurn(ctx, "dial", silentDials)
+			if err != nil {
+				return nil, err
+			}
+			defer done()
+		}
 		if gw.overdueProofs.Load() > 0 {
 			return nil, errBacklog
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/harborlight/fairshare/internal/sys/wait"
 )
@@ -21,6 +22,8 @@ const (
 	// A gateway that has served nothing for so long is not throttling but refusing, and repeats would only add to its load.
 	servedWithin = 10 * time.Second
 	proofOverdue = 2 * time.Second
+	// So many new connections to a silent gateway may wait for their proofs. Each takes a second connection for that.
+	silentDials = 4
 )
 
 var errBacklog = errors.New("the gateway has yet to answer on the last new connection")
@@ -40,6 +43,13 @@ func (gw *gateway) awaitProof() (done func()) {
 			gw.overdueProofs.Add(-1)
 		}
 	}
+}
+
+// awaitTurn waits until fewer than most calls with this purpose are under way at the gateway.
+func (gw *gateway) awaitTurn(ctx context.Context, purpose string, most int64) (done func(), _ error) {
+	stored, _ := gw.turns.LoadOrStore(purpose, semaphore.NewWeighted(most))
+	turns := stored.(*semaphore.Weighted)
+	return func() { turns.Release(1) }, turns.Acquire(ctx, 1)
 }
 
 func (gw *gateway) isSilent() bool {
