@@ -1,7 +1,7 @@
 # 168. Starts and recoveries are slow when CPU is short
 
 Status: open
-Still wrong: Starts can take 3 s after a burst of 30,000 crawls. If polite crawls alone fill the workers' cores, the slowest take 10 to 20 s. If the coordinators share those cores, most take 20 s, and some crawls get nothing. A lost worker's crawls stand still for up to 12 s if it had been slow, although `lease_ttl_ms` says 3 s.
+Still wrong: Starts can take 3 s after a burst of 30,000 crawls. If polite crawls alone fill the workers' cores, the slowest take 7 to 20 s. If the coordinators share those cores, most take 20 s, and some crawls get nothing. A lost worker's crawls stand still for up to 12 s if it had been slow, although `lease_ttl_ms` says 3 s.
 
 **Found by** the project's own measurements, before format 9. The lease and `lab run overload` were measured again.
 
