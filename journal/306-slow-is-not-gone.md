@@ -48,8 +48,8 @@ Each row is one run, in the order in which they ran, from 45 s to 80 s. The mach
 | coordinators | before | 0.02 s | 0.25 s | 32,617 | 0 |
 | workers | after | 1.2 s | 7.2 s | 18,560 | 1 |
 
-On starved workers the median fell by at least a third. For starved coordinators the runs show no difference: they follow the machine's load.
-We also cut the wait after the run to 10 s. Some crawls had not finished by then in most runs of the old code, and in one of the six of the new.
+On starved workers the median fell from 2.3 s or more to 1.6 s or less. For starved coordinators the runs show no difference: they follow the machine's load.
+We also cut the wait after the run to 10 s. Some crawls had not finished by then in most runs of the old code, and in one of the five of the final code.
 
 ## Wrong guesses
 - **That the beats were most of it.** They were a third of the calls, but stopping them and the probes of the leader did not measurably help by itself. The core stayed full.
