@@ -253,6 +253,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 290 | [Deleting listed extents](290-deleting-listed-extents.md) |
 | 286 | [A jury of workers](286-a-jury-of-workers.md) |
 | 302 | [The inventory after a ride](302-the-inventory-after-a-ride.md) |
+| 318 | [Limits wait for workers](318-limits-wait-for-workers.md) |
 | 251 | [Provisional grants and lanes, checked from outside](251-politeness-from-outside.md) |
 | 250 | [Format 13, timed](250-format-13-timed.md) |
 | 260 | [The root of a divided crawl adopts its parts' commits](260-a-root-that-adopts.md) |

@@ -106,6 +106,7 @@ func TestPlantedBugBehindASecondGuardIsCaught(t *testing.T) {
 		"unreserved-pages":         {"partition", "TestNoMorePagesAreLentThanMaxPagesLeaves"},
 		"forget-borrowers":         {"worker/session", "TestADeadLendersLeaseOutlastsItsLoans"},
 		"unasked-jury":             {"faulttest", "TestNoRequestOutlastsALeaseThatLivesOnAJury"},
+		"unawaited-limit":          {"faulttest", "TestNoLimitIsConfirmedWhileAWorkerRidesWithoutIt"},
 		"forget-seizures":          {"faulttest", "TestNoStopIsConfirmedWhileAFormerHolderRides"},
 		"inventory-outlasts-rides": {"faulttest", "TestOldDisksGiveAwayNoHostThatARiderIsAsking"},
 		"no-surrender":             {"worker/session", "TestALeaseThatARestoreBringsBackGivesUpItsHosts"},

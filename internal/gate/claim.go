@@ -50,6 +50,7 @@ type claim struct {
 	parked        bool // its agent is silent, so it gets no tickets and its limits do not count
 	released      bool
 	posted        urgency
+	policyNews    delivery
 }
 
 // out is the number of connections that the claim may be using on tickets.
@@ -87,6 +88,9 @@ func (g *Gate) newClaim(t *remoteTable, l limits, r *wire.GateReport) *claim {
 	h.ongoing = h.ongoing || t.session.unheard && (r.Capped || len(r.Ends) > 0)
 	if r.Capped || r.Lent && (g.cap(h) != unlimited() || h.retryAt() > g.now) {
 		g.post(c) // An earlier gate may have ended before it passed on a cap or a wait, or a change to one.
+		if r.Lent {
+			c.policyNews = unsent
+		}
 	}
 	if h.rotation != nil {
 		g.post(c) // Its table needs to know that the host is shared, to estimate its demand.

@@ -241,6 +241,8 @@ func (g *Gate) HandleAll(now time.Time, requests []*wire.GateRequest) []*wire.Ga
 func (g *Gate) hearRequest(s *session, req *wire.GateRequest) {
 	if req.Answered != s.sequence {
 		g.takeBack(s)
+	} else {
+		s.noteDelivered()
 	}
 	s.sequence, s.sent, s.heardAt = req.Sequence, nil, g.now
 	g.unpark(s)
@@ -262,9 +264,12 @@ func (g *Gate) giveOrders(s *session, reply *wire.GateReply) {
 		default:
 			s.sent = append(s.sent, sentOrder{c, turnCount{}.plus(c.offers...), c.stop})
 			reply.Orders = append(reply.Orders, g.order(c))
+			if c.policyNews != delivered {
+				c.policyNews, reply.More = underway, true // The agent's next call is its receipt.
+			}
 		}
 	}
-	reply.More = s.outbox.size > 0
+	reply.More = reply.More || s.outbox.size > 0
 }
 
 // Tick runs the timers that are due. It returns when to call it again, or the zero time.

@@ -28,6 +28,9 @@ func (g *Gate) SetHostPolicy(now time.Time, name string, p HostPolicy) {
 	hosts := g.hostsNamed(name)
 	for _, c := range g.claimsOn(hosts) {
 		g.post(c) // An idle one would otherwise be kept for a rest that no longer applies.
+		if c.granted || c.exclusive {
+			c.policyNews = unsent
+		}
 	}
 	for _, h := range hosts {
 		h.reorder = true

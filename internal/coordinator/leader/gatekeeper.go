@@ -23,6 +23,7 @@ const (
 	// be forgotten only if the leader and the worker that read it both died.
 	noteInterval  = 100 * time.Millisecond
 	purgeInterval = time.Minute
+	receiptPoll   = 5 * time.Millisecond
 	// inventoryPace is the least time between two writes of the inventory. It also bounds
 	// the parts, which a fresh one deletes in one transaction.
 	inventoryPace = 10 * time.Millisecond
@@ -39,7 +40,8 @@ type gatekeeper struct {
 	ended        chan struct{} // closed with the term
 	inventoryDue wait.Signal
 	calls        gateCalls
-	found        *[]uint64 // the inventory on the disks from which the coordinators have just restarted, if any
+	found        *[]uint64  // the inventory on the disks from which the coordinators have just restarted, if any
+	updating     sync.Mutex // keeps older policies from overtaking newer ones
 
 	mu       sync.Mutex
 	gate     *gate.Gate
@@ -230,6 +232,8 @@ func (k *gatekeeper) run(ctx context.Context) error {
 
 // updatePolicies tells the gate how the operator's settings have changed.
 func (k *gatekeeper) updatePolicies() <-chan struct{} {
+	k.updating.Lock()
+	defer k.updating.Unlock()
 	stored, changed := ledger.View2(k.ledger, (*rules.Hosts).List)
 	policies := make(map[string]*wire.HostRecord, len(stored))
 	for spelt, p := range stored { // Earlier releases kept a final dot.
@@ -251,6 +255,33 @@ func (k *gatekeeper) updatePolicies() <-chan struct{} {
 		k.policies = policies
 	})
 	return changed
+}
+
+// awaitPolicy returns once the workers have heard what the ledger now says of a host or a wildcard. See gate.Receipts.
+func (k *gatekeeper) awaitPolicy(ctx context.Context, name string) error {
+	if err := k.ledger.Sync(ctx, ledger.Latest); err != nil {
+		return err
+	}
+	if _, epoch := ledger.View2(k.ledger, (*rules.Workers).Leader); epoch != k.term.Epoch { // A later gate may have made grants.
+		return ledger.ErrDeposed
+	}
+	k.updatePolicies()
+	receipts := gate.Receipts{Gate: k.gate, Name: name}
+	for {
+		k.mu.Lock()
+		complete := receipts.Complete()
+		k.mu.Unlock()
+		if complete {
+			return nil
+		}
+		select {
+		case <-time.After(receiptPoll):
+		case <-k.ended:
+			return ledger.ErrDeposed
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }
 
 // keepNotes saves the gate's notes, and deletes those that have expired.

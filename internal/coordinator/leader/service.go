@@ -131,6 +131,15 @@ func (s *Service) AwaitGate(ctx context.Context, request *rpc.AwaitGateRequest) 
 	return orUnavailable(&rpc.AwaitGateReply{Orders: orders}, err)
 }
 
+// AwaitPolicy implements rpc.LeaderServer.
+func (s *Service) AwaitPolicy(ctx context.Context, request *rpc.AwaitPolicyRequest) (*rpc.AwaitPolicyReply, error) {
+	l := s.current.Load()
+	if l == nil {
+		return nil, errNotLeader
+	}
+	return orUnavailable(&rpc.AwaitPolicyReply{}, l.gate.awaitPolicy(ctx, request.Name))
+}
+
 // Hold implements rpc.LeaderServer.
 func (s *Service) Hold(ctx context.Context, request *wire.HoldRequest) (*wire.HoldReply, error) {
 	l := s.current.Load()

@@ -88,6 +88,7 @@ func New(cfg Config) *Server {
 	s.Admin = admin.New(admin.Config{
 		Ledger: cfg.Ledger, Network: cfg.Network, Dialer: cfg.Dialer, Observer: cfg.Observer, Names: cfg.Names,
 		Public: cfg.Public, ReplayURL: cfg.ReplayURL, Problems: problems,
+		AwaitCrawls: func(ctx context.Context, tenant string) error { return s.Crawls.AwaitTenant(ctx, tenant) },
 	})
 	s.Reading = reading.New(reading.Config{
 		Ledger: cfg.Ledger, Catalog: cfg.Catalog, Store: cfg.Store, Exports: cfg.Exports, PDFs: cfg.PDFs, Log: cfg.Log,

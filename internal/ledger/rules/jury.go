@@ -90,6 +90,17 @@ func (s *Crawls) Seized(id string) (last time.Time) {
 	return last
 }
 
+// StartedBy returns the versions of the assignments of a tenant's crawls that have had a holder, by id.
+func (s *Crawls) StartedBy(tenant string) map[string]int64 {
+	versions := map[string]int64{}
+	for id, c := range s.byID {
+		if c.record.GetTenant() == tenant && c.head.GetToken() > 0 && !c.isPart() {
+			versions[id] = s.workers.version(c)
+		}
+	}
+	return versions
+}
+
 // noteSeizure compares a crawl's next head with the one that it has. A holder lets go by a commit.
 func (s *Crawls) noteSeizure(now time.Time, c *crawlState, head *wire.Head) {
 	switch old := c.head; {

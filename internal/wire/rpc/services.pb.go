@@ -190,6 +190,86 @@ func (*AwaitOrdersReply) Descriptor() ([]byte, []int) {
 	return file_rpc_services_proto_rawDescGZIP(), []int{3}
 }
 
+type AwaitPolicyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // a host, or a wildcard
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitPolicyRequest) Reset() {
+	*x = AwaitPolicyRequest{}
+	mi := &file_rpc_services_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitPolicyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitPolicyRequest) ProtoMessage() {}
+
+func (x *AwaitPolicyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rpc_services_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitPolicyRequest.ProtoReflect.Descriptor instead.
+func (*AwaitPolicyRequest) Descriptor() ([]byte, []int) {
+	return file_rpc_services_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *AwaitPolicyRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type AwaitPolicyReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitPolicyReply) Reset() {
+	*x = AwaitPolicyReply{}
+	mi := &file_rpc_services_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitPolicyReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitPolicyReply) ProtoMessage() {}
+
+func (x *AwaitPolicyReply) ProtoReflect() protoreflect.Message {
+	mi := &file_rpc_services_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitPolicyReply.ProtoReflect.Descriptor instead.
+func (*AwaitPolicyReply) Descriptor() ([]byte, []int) {
+	return file_rpc_services_proto_rawDescGZIP(), []int{5}
+}
+
 type AwaitGateRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lease         string                 `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
@@ -199,7 +279,7 @@ type AwaitGateRequest struct {
 
 func (x *AwaitGateRequest) Reset() {
 	*x = AwaitGateRequest{}
-	mi := &file_rpc_services_proto_msgTypes[4]
+	mi := &file_rpc_services_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -211,7 +291,7 @@ func (x *AwaitGateRequest) String() string {
 func (*AwaitGateRequest) ProtoMessage() {}
 
 func (x *AwaitGateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[4]
+	mi := &file_rpc_services_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -224,7 +304,7 @@ func (x *AwaitGateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitGateRequest.ProtoReflect.Descriptor instead.
 func (*AwaitGateRequest) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{4}
+	return file_rpc_services_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AwaitGateRequest) GetLease() string {
@@ -243,7 +323,7 @@ type AwaitGateReply struct {
 
 func (x *AwaitGateReply) Reset() {
 	*x = AwaitGateReply{}
-	mi := &file_rpc_services_proto_msgTypes[5]
+	mi := &file_rpc_services_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -255,7 +335,7 @@ func (x *AwaitGateReply) String() string {
 func (*AwaitGateReply) ProtoMessage() {}
 
 func (x *AwaitGateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[5]
+	mi := &file_rpc_services_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -268,7 +348,7 @@ func (x *AwaitGateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitGateReply.ProtoReflect.Descriptor instead.
 func (*AwaitGateReply) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{5}
+	return file_rpc_services_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AwaitGateReply) GetOrders() bool {
@@ -287,7 +367,7 @@ type DoubtRequest struct {
 
 func (x *DoubtRequest) Reset() {
 	*x = DoubtRequest{}
-	mi := &file_rpc_services_proto_msgTypes[6]
+	mi := &file_rpc_services_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -299,7 +379,7 @@ func (x *DoubtRequest) String() string {
 func (*DoubtRequest) ProtoMessage() {}
 
 func (x *DoubtRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[6]
+	mi := &file_rpc_services_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -312,7 +392,7 @@ func (x *DoubtRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoubtRequest.ProtoReflect.Descriptor instead.
 func (*DoubtRequest) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{6}
+	return file_rpc_services_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DoubtRequest) GetGroup() uint64 {
@@ -331,7 +411,7 @@ type DoubtReply struct {
 
 func (x *DoubtReply) Reset() {
 	*x = DoubtReply{}
-	mi := &file_rpc_services_proto_msgTypes[7]
+	mi := &file_rpc_services_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -343,7 +423,7 @@ func (x *DoubtReply) String() string {
 func (*DoubtReply) ProtoMessage() {}
 
 func (x *DoubtReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[7]
+	mi := &file_rpc_services_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -356,7 +436,7 @@ func (x *DoubtReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoubtReply.ProtoReflect.Descriptor instead.
 func (*DoubtReply) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{7}
+	return file_rpc_services_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DoubtReply) GetConcerned() bool {
@@ -375,7 +455,7 @@ type LeaseLeftRequest struct {
 
 func (x *LeaseLeftRequest) Reset() {
 	*x = LeaseLeftRequest{}
-	mi := &file_rpc_services_proto_msgTypes[8]
+	mi := &file_rpc_services_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +467,7 @@ func (x *LeaseLeftRequest) String() string {
 func (*LeaseLeftRequest) ProtoMessage() {}
 
 func (x *LeaseLeftRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[8]
+	mi := &file_rpc_services_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +480,7 @@ func (x *LeaseLeftRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseLeftRequest.ProtoReflect.Descriptor instead.
 func (*LeaseLeftRequest) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{8}
+	return file_rpc_services_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LeaseLeftRequest) GetGroup() uint64 {
@@ -419,7 +499,7 @@ type LeaseLeftReply struct {
 
 func (x *LeaseLeftReply) Reset() {
 	*x = LeaseLeftReply{}
-	mi := &file_rpc_services_proto_msgTypes[9]
+	mi := &file_rpc_services_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +511,7 @@ func (x *LeaseLeftReply) String() string {
 func (*LeaseLeftReply) ProtoMessage() {}
 
 func (x *LeaseLeftReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[9]
+	mi := &file_rpc_services_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +524,7 @@ func (x *LeaseLeftReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseLeftReply.ProtoReflect.Descriptor instead.
 func (*LeaseLeftReply) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{9}
+	return file_rpc_services_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LeaseLeftReply) GetLeftMs() int64 {
@@ -462,7 +542,7 @@ type CollectRequest struct {
 
 func (x *CollectRequest) Reset() {
 	*x = CollectRequest{}
-	mi := &file_rpc_services_proto_msgTypes[10]
+	mi := &file_rpc_services_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +554,7 @@ func (x *CollectRequest) String() string {
 func (*CollectRequest) ProtoMessage() {}
 
 func (x *CollectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[10]
+	mi := &file_rpc_services_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +567,7 @@ func (x *CollectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectRequest.ProtoReflect.Descriptor instead.
 func (*CollectRequest) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{10}
+	return file_rpc_services_proto_rawDescGZIP(), []int{12}
 }
 
 type CollectReply struct {
@@ -498,7 +578,7 @@ type CollectReply struct {
 
 func (x *CollectReply) Reset() {
 	*x = CollectReply{}
-	mi := &file_rpc_services_proto_msgTypes[11]
+	mi := &file_rpc_services_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +590,7 @@ func (x *CollectReply) String() string {
 func (*CollectReply) ProtoMessage() {}
 
 func (x *CollectReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[11]
+	mi := &file_rpc_services_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +603,7 @@ func (x *CollectReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectReply.ProtoReflect.Descriptor instead.
 func (*CollectReply) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{11}
+	return file_rpc_services_proto_rawDescGZIP(), []int{13}
 }
 
 type StandingsRequest struct {
@@ -534,7 +614,7 @@ type StandingsRequest struct {
 
 func (x *StandingsRequest) Reset() {
 	*x = StandingsRequest{}
-	mi := &file_rpc_services_proto_msgTypes[12]
+	mi := &file_rpc_services_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +626,7 @@ func (x *StandingsRequest) String() string {
 func (*StandingsRequest) ProtoMessage() {}
 
 func (x *StandingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[12]
+	mi := &file_rpc_services_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +639,7 @@ func (x *StandingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingsRequest.ProtoReflect.Descriptor instead.
 func (*StandingsRequest) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{12}
+	return file_rpc_services_proto_rawDescGZIP(), []int{14}
 }
 
 // StandingsReply is what the leader's last plan means for status and placement.
@@ -577,7 +657,7 @@ type StandingsReply struct {
 
 func (x *StandingsReply) Reset() {
 	*x = StandingsReply{}
-	mi := &file_rpc_services_proto_msgTypes[13]
+	mi := &file_rpc_services_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +669,7 @@ func (x *StandingsReply) String() string {
 func (*StandingsReply) ProtoMessage() {}
 
 func (x *StandingsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[13]
+	mi := &file_rpc_services_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +682,7 @@ func (x *StandingsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingsReply.ProtoReflect.Descriptor instead.
 func (*StandingsReply) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{13}
+	return file_rpc_services_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StandingsReply) GetCrawls() []*Standing {
@@ -661,7 +741,7 @@ type WorkerStanding struct {
 
 func (x *WorkerStanding) Reset() {
 	*x = WorkerStanding{}
-	mi := &file_rpc_services_proto_msgTypes[14]
+	mi := &file_rpc_services_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +753,7 @@ func (x *WorkerStanding) String() string {
 func (*WorkerStanding) ProtoMessage() {}
 
 func (x *WorkerStanding) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[14]
+	mi := &file_rpc_services_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +766,7 @@ func (x *WorkerStanding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStanding.ProtoReflect.Descriptor instead.
 func (*WorkerStanding) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{14}
+	return file_rpc_services_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WorkerStanding) GetInUse() float64 {
@@ -736,7 +816,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_rpc_services_proto_msgTypes[15]
+	mi := &file_rpc_services_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +828,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[15]
+	mi := &file_rpc_services_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +841,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{15}
+	return file_rpc_services_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Start) GetCrawl() string {
@@ -800,7 +880,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_rpc_services_proto_msgTypes[16]
+	mi := &file_rpc_services_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +892,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[16]
+	mi := &file_rpc_services_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +905,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{16}
+	return file_rpc_services_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Standing) GetDemand() float64 {
@@ -880,7 +960,7 @@ type QuietRequest struct {
 
 func (x *QuietRequest) Reset() {
 	*x = QuietRequest{}
-	mi := &file_rpc_services_proto_msgTypes[17]
+	mi := &file_rpc_services_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +972,7 @@ func (x *QuietRequest) String() string {
 func (*QuietRequest) ProtoMessage() {}
 
 func (x *QuietRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[17]
+	mi := &file_rpc_services_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +985,7 @@ func (x *QuietRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuietRequest.ProtoReflect.Descriptor instead.
 func (*QuietRequest) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{17}
+	return file_rpc_services_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *QuietRequest) GetLeases() []string {
@@ -932,7 +1012,7 @@ type QuietReply struct {
 
 func (x *QuietReply) Reset() {
 	*x = QuietReply{}
-	mi := &file_rpc_services_proto_msgTypes[18]
+	mi := &file_rpc_services_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1024,7 @@ func (x *QuietReply) String() string {
 func (*QuietReply) ProtoMessage() {}
 
 func (x *QuietReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[18]
+	mi := &file_rpc_services_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1037,7 @@ func (x *QuietReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuietReply.ProtoReflect.Descriptor instead.
 func (*QuietReply) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{18}
+	return file_rpc_services_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *QuietReply) GetQuietNs() []int64 {
@@ -986,7 +1066,7 @@ type RelayRequest struct {
 
 func (x *RelayRequest) Reset() {
 	*x = RelayRequest{}
-	mi := &file_rpc_services_proto_msgTypes[19]
+	mi := &file_rpc_services_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1078,7 @@ func (x *RelayRequest) String() string {
 func (*RelayRequest) ProtoMessage() {}
 
 func (x *RelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[19]
+	mi := &file_rpc_services_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1091,7 @@ func (x *RelayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
 func (*RelayRequest) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{19}
+	return file_rpc_services_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RelayRequest) GetMethod() string {
@@ -1053,7 +1133,7 @@ type RelayReply struct {
 
 func (x *RelayReply) Reset() {
 	*x = RelayReply{}
-	mi := &file_rpc_services_proto_msgTypes[20]
+	mi := &file_rpc_services_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1145,7 @@ func (x *RelayReply) String() string {
 func (*RelayReply) ProtoMessage() {}
 
 func (x *RelayReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[20]
+	mi := &file_rpc_services_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1158,7 @@ func (x *RelayReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayReply.ProtoReflect.Descriptor instead.
 func (*RelayReply) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{20}
+	return file_rpc_services_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RelayReply) GetStatus() int32 {
@@ -1117,6 +1197,9 @@ const file_rpc_services_proto_rawDesc = "" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\"\x12\n" +
 	"\x10AwaitOrdersReply\"(\n" +
+	"\x12AwaitPolicyRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x12\n" +
+	"\x10AwaitPolicyReply\"(\n" +
 	"\x10AwaitGateRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\"(\n" +
 	"\x0eAwaitGateReply\x12\x16\n" +
@@ -1211,7 +1294,7 @@ const file_rpc_services_proto_rawDesc = "" +
 	"\aWitness\x127\n" +
 	"\x05Doubt\x12\x17.fairshare.DoubtRequest\x1a\x15.fairshare.DoubtReply\x12?\n" +
 	"\x05Lease\x12\x1b.fairshare.LeaseLeftRequest\x1a\x19.fairshare.LeaseLeftReply\x12<\n" +
-	"\x06Recall\x12\x18.fairshare.Recollections\x1a\x18.fairshare.Recollections2\xec\x03\n" +
+	"\x06Recall\x12\x18.fairshare.Recollections\x1a\x18.fairshare.Recollections2\xb7\x04\n" +
 	"\x06Leader\x12-\n" +
 	"\x06Report\x12\x10.fairshare.Usage\x1a\x11.fairshare.Grants\x124\n" +
 	"\x04Gate\x12\x16.fairshare.GateRequest\x1a\x14.fairshare.GateReply\x12C\n" +
@@ -1221,7 +1304,8 @@ const file_rpc_services_proto_rawDesc = "" +
 	"\x04Work\x12\x16.fairshare.WorkRequest\x1a\x14.fairshare.WorkReply\x12F\n" +
 	"\n" +
 	"SearchWork\x12\x1c.fairshare.SearchWorkRequest\x1a\x1a.fairshare.SearchWorkReply\x12C\n" +
-	"\tStandings\x12\x1b.fairshare.StandingsRequest\x1a\x19.fairshare.StandingsReply2\x8c\x03\n" +
+	"\tStandings\x12\x1b.fairshare.StandingsRequest\x1a\x19.fairshare.StandingsReply\x12I\n" +
+	"\vAwaitPolicy\x12\x1d.fairshare.AwaitPolicyRequest\x1a\x1b.fairshare.AwaitPolicyReply2\x8c\x03\n" +
 	"\x06Lender\x12@\n" +
 	"\bExchange\x12\x1a.fairshare.ExchangeRequest\x1a\x18.fairshare.ExchangeReply\x12F\n" +
 	"\n" +
@@ -1253,174 +1337,178 @@ func file_rpc_services_proto_rawDescGZIP() []byte {
 	return file_rpc_services_proto_rawDescData
 }
 
-var file_rpc_services_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_rpc_services_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_rpc_services_proto_goTypes = []any{
 	(*AwaitVisitRequest)(nil),       // 0: fairshare.AwaitVisitRequest
 	(*AwaitVisitReply)(nil),         // 1: fairshare.AwaitVisitReply
 	(*AwaitOrdersRequest)(nil),      // 2: fairshare.AwaitOrdersRequest
 	(*AwaitOrdersReply)(nil),        // 3: fairshare.AwaitOrdersReply
-	(*AwaitGateRequest)(nil),        // 4: fairshare.AwaitGateRequest
-	(*AwaitGateReply)(nil),          // 5: fairshare.AwaitGateReply
-	(*DoubtRequest)(nil),            // 6: fairshare.DoubtRequest
-	(*DoubtReply)(nil),              // 7: fairshare.DoubtReply
-	(*LeaseLeftRequest)(nil),        // 8: fairshare.LeaseLeftRequest
-	(*LeaseLeftReply)(nil),          // 9: fairshare.LeaseLeftReply
-	(*CollectRequest)(nil),          // 10: fairshare.CollectRequest
-	(*CollectReply)(nil),            // 11: fairshare.CollectReply
-	(*StandingsRequest)(nil),        // 12: fairshare.StandingsRequest
-	(*StandingsReply)(nil),          // 13: fairshare.StandingsReply
-	(*WorkerStanding)(nil),          // 14: fairshare.WorkerStanding
-	(*Start)(nil),                   // 15: fairshare.Start
-	(*Standing)(nil),                // 16: fairshare.Standing
-	(*QuietRequest)(nil),            // 17: fairshare.QuietRequest
-	(*QuietReply)(nil),              // 18: fairshare.QuietReply
-	(*RelayRequest)(nil),            // 19: fairshare.RelayRequest
-	(*RelayReply)(nil),              // 20: fairshare.RelayReply
-	nil,                             // 21: fairshare.StandingsReply.LoadsEntry
-	nil,                             // 22: fairshare.StandingsReply.StoreFullEntry
-	nil,                             // 23: fairshare.StandingsReply.WorkersEntry
-	nil,                             // 24: fairshare.RelayRequest.HeaderEntry
-	(*wire.RendererReport)(nil),     // 25: fairshare.RendererReport
-	(*wire.RenewRequest)(nil),       // 26: fairshare.RenewRequest
-	(*wire.BeatRequest)(nil),        // 27: fairshare.BeatRequest
-	(*wire.LeaveRequest)(nil),       // 28: fairshare.LeaveRequest
-	(*wire.WatchRequest)(nil),       // 29: fairshare.WatchRequest
-	(*wire.CommitRequest)(nil),      // 30: fairshare.CommitRequest
-	(*wire.HolderRequest)(nil),      // 31: fairshare.HolderRequest
-	(*wire.AccuseRequest)(nil),      // 32: fairshare.AccuseRequest
-	(*wire.SealRequest)(nil),        // 33: fairshare.SealRequest
-	(*wire.SettleRequest)(nil),      // 34: fairshare.SettleRequest
-	(*wire.IdentifyRequest)(nil),    // 35: fairshare.IdentifyRequest
-	(*wire.HoldRequest)(nil),        // 36: fairshare.HoldRequest
-	(*wire.ManifestRequest)(nil),    // 37: fairshare.ManifestRequest
-	(*wire.CollectionRequest)(nil),  // 38: fairshare.CollectionRequest
-	(*wire.Recollections)(nil),      // 39: fairshare.Recollections
-	(*wire.Usage)(nil),              // 40: fairshare.Usage
-	(*wire.GateRequest)(nil),        // 41: fairshare.GateRequest
-	(*wire.WorkRequest)(nil),        // 42: fairshare.WorkRequest
-	(*wire.SearchWorkRequest)(nil),  // 43: fairshare.SearchWorkRequest
-	(*wire.ExchangeRequest)(nil),    // 44: fairshare.ExchangeRequest
-	(*wire.CopyRequest)(nil),        // 45: fairshare.CopyRequest
-	(*wire.ReadCopyRequest)(nil),    // 46: fairshare.ReadCopyRequest
-	(*wire.PartReport)(nil),         // 47: fairshare.PartReport
-	(*wire.RenderJob)(nil),          // 48: fairshare.RenderJob
-	(*wire.ProfileRequest)(nil),     // 49: fairshare.ProfileRequest
-	(*wire.PreviewRequest)(nil),     // 50: fairshare.PreviewRequest
-	(*wire.RenewReply)(nil),         // 51: fairshare.RenewReply
-	(*wire.BeatReply)(nil),          // 52: fairshare.BeatReply
-	(*wire.LeaveReply)(nil),         // 53: fairshare.LeaveReply
-	(*wire.WatchReply)(nil),         // 54: fairshare.WatchReply
-	(*wire.CommitReply)(nil),        // 55: fairshare.CommitReply
-	(*wire.HolderReply)(nil),        // 56: fairshare.HolderReply
-	(*wire.AccuseReply)(nil),        // 57: fairshare.AccuseReply
-	(*wire.SealReply)(nil),          // 58: fairshare.SealReply
-	(*wire.SettleReply)(nil),        // 59: fairshare.SettleReply
-	(*wire.IdentifyReply)(nil),      // 60: fairshare.IdentifyReply
-	(*wire.HoldReply)(nil),          // 61: fairshare.HoldReply
-	(*wire.AnnounceReply)(nil),      // 62: fairshare.AnnounceReply
-	(*wire.Manifest)(nil),           // 63: fairshare.Manifest
-	(*wire.CollectionManifest)(nil), // 64: fairshare.CollectionManifest
-	(*wire.Grants)(nil),             // 65: fairshare.Grants
-	(*wire.GateReply)(nil),          // 66: fairshare.GateReply
-	(*wire.WorkReply)(nil),          // 67: fairshare.WorkReply
-	(*wire.SearchWorkReply)(nil),    // 68: fairshare.SearchWorkReply
-	(*wire.ExchangeReply)(nil),      // 69: fairshare.ExchangeReply
-	(*wire.CopyReply)(nil),          // 70: fairshare.CopyReply
-	(*wire.ReadCopyReply)(nil),      // 71: fairshare.ReadCopyReply
-	(*wire.PartAnswer)(nil),         // 72: fairshare.PartAnswer
-	(*wire.RenderReply)(nil),        // 73: fairshare.RenderReply
-	(*wire.ProfileReply)(nil),       // 74: fairshare.ProfileReply
-	(*wire.PreviewReply)(nil),       // 75: fairshare.PreviewReply
+	(*AwaitPolicyRequest)(nil),      // 4: fairshare.AwaitPolicyRequest
+	(*AwaitPolicyReply)(nil),        // 5: fairshare.AwaitPolicyReply
+	(*AwaitGateRequest)(nil),        // 6: fairshare.AwaitGateRequest
+	(*AwaitGateReply)(nil),          // 7: fairshare.AwaitGateReply
+	(*DoubtRequest)(nil),            // 8: fairshare.DoubtRequest
+	(*DoubtReply)(nil),              // 9: fairshare.DoubtReply
+	(*LeaseLeftRequest)(nil),        // 10: fairshare.LeaseLeftRequest
+	(*LeaseLeftReply)(nil),          // 11: fairshare.LeaseLeftReply
+	(*CollectRequest)(nil),          // 12: fairshare.CollectRequest
+	(*CollectReply)(nil),            // 13: fairshare.CollectReply
+	(*StandingsRequest)(nil),        // 14: fairshare.StandingsRequest
+	(*StandingsReply)(nil),          // 15: fairshare.StandingsReply
+	(*WorkerStanding)(nil),          // 16: fairshare.WorkerStanding
+	(*Start)(nil),                   // 17: fairshare.Start
+	(*Standing)(nil),                // 18: fairshare.Standing
+	(*QuietRequest)(nil),            // 19: fairshare.QuietRequest
+	(*QuietReply)(nil),              // 20: fairshare.QuietReply
+	(*RelayRequest)(nil),            // 21: fairshare.RelayRequest
+	(*RelayReply)(nil),              // 22: fairshare.RelayReply
+	nil,                             // 23: fairshare.StandingsReply.LoadsEntry
+	nil,                             // 24: fairshare.StandingsReply.StoreFullEntry
+	nil,                             // 25: fairshare.StandingsReply.WorkersEntry
+	nil,                             // 26: fairshare.RelayRequest.HeaderEntry
+	(*wire.RendererReport)(nil),     // 27: fairshare.RendererReport
+	(*wire.RenewRequest)(nil),       // 28: fairshare.RenewRequest
+	(*wire.BeatRequest)(nil),        // 29: fairshare.BeatRequest
+	(*wire.LeaveRequest)(nil),       // 30: fairshare.LeaveRequest
+	(*wire.WatchRequest)(nil),       // 31: fairshare.WatchRequest
+	(*wire.CommitRequest)(nil),      // 32: fairshare.CommitRequest
+	(*wire.HolderRequest)(nil),      // 33: fairshare.HolderRequest
+	(*wire.AccuseRequest)(nil),      // 34: fairshare.AccuseRequest
+	(*wire.SealRequest)(nil),        // 35: fairshare.SealRequest
+	(*wire.SettleRequest)(nil),      // 36: fairshare.SettleRequest
+	(*wire.IdentifyRequest)(nil),    // 37: fairshare.IdentifyRequest
+	(*wire.HoldRequest)(nil),        // 38: fairshare.HoldRequest
+	(*wire.ManifestRequest)(nil),    // 39: fairshare.ManifestRequest
+	(*wire.CollectionRequest)(nil),  // 40: fairshare.CollectionRequest
+	(*wire.Recollections)(nil),      // 41: fairshare.Recollections
+	(*wire.Usage)(nil),              // 42: fairshare.Usage
+	(*wire.GateRequest)(nil),        // 43: fairshare.GateRequest
+	(*wire.WorkRequest)(nil),        // 44: fairshare.WorkRequest
+	(*wire.SearchWorkRequest)(nil),  // 45: fairshare.SearchWorkRequest
+	(*wire.ExchangeRequest)(nil),    // 46: fairshare.ExchangeRequest
+	(*wire.CopyRequest)(nil),        // 47: fairshare.CopyRequest
+	(*wire.ReadCopyRequest)(nil),    // 48: fairshare.ReadCopyRequest
+	(*wire.PartReport)(nil),         // 49: fairshare.PartReport
+	(*wire.RenderJob)(nil),          // 50: fairshare.RenderJob
+	(*wire.ProfileRequest)(nil),     // 51: fairshare.ProfileRequest
+	(*wire.PreviewRequest)(nil),     // 52: fairshare.PreviewRequest
+	(*wire.RenewReply)(nil),         // 53: fairshare.RenewReply
+	(*wire.BeatReply)(nil),          // 54: fairshare.BeatReply
+	(*wire.LeaveReply)(nil),         // 55: fairshare.LeaveReply
+	(*wire.WatchReply)(nil),         // 56: fairshare.WatchReply
+	(*wire.CommitReply)(nil),        // 57: fairshare.CommitReply
+	(*wire.HolderReply)(nil),        // 58: fairshare.HolderReply
+	(*wire.AccuseReply)(nil),        // 59: fairshare.AccuseReply
+	(*wire.SealReply)(nil),          // 60: fairshare.SealReply
+	(*wire.SettleReply)(nil),        // 61: fairshare.SettleReply
+	(*wire.IdentifyReply)(nil),      // 62: fairshare.IdentifyReply
+	(*wire.HoldReply)(nil),          // 63: fairshare.HoldReply
+	(*wire.AnnounceReply)(nil),      // 64: fairshare.AnnounceReply
+	(*wire.Manifest)(nil),           // 65: fairshare.Manifest
+	(*wire.CollectionManifest)(nil), // 66: fairshare.CollectionManifest
+	(*wire.Grants)(nil),             // 67: fairshare.Grants
+	(*wire.GateReply)(nil),          // 68: fairshare.GateReply
+	(*wire.WorkReply)(nil),          // 69: fairshare.WorkReply
+	(*wire.SearchWorkReply)(nil),    // 70: fairshare.SearchWorkReply
+	(*wire.ExchangeReply)(nil),      // 71: fairshare.ExchangeReply
+	(*wire.CopyReply)(nil),          // 72: fairshare.CopyReply
+	(*wire.ReadCopyReply)(nil),      // 73: fairshare.ReadCopyReply
+	(*wire.PartAnswer)(nil),         // 74: fairshare.PartAnswer
+	(*wire.RenderReply)(nil),        // 75: fairshare.RenderReply
+	(*wire.ProfileReply)(nil),       // 76: fairshare.ProfileReply
+	(*wire.PreviewReply)(nil),       // 77: fairshare.PreviewReply
 }
 var file_rpc_services_proto_depIdxs = []int32{
-	16, // 0: fairshare.StandingsReply.crawls:type_name -> fairshare.Standing
-	21, // 1: fairshare.StandingsReply.loads:type_name -> fairshare.StandingsReply.LoadsEntry
-	22, // 2: fairshare.StandingsReply.store_full:type_name -> fairshare.StandingsReply.StoreFullEntry
-	23, // 3: fairshare.StandingsReply.workers:type_name -> fairshare.StandingsReply.WorkersEntry
-	15, // 4: fairshare.StandingsReply.starts:type_name -> fairshare.Start
-	25, // 5: fairshare.StandingsReply.renderers:type_name -> fairshare.RendererReport
-	24, // 6: fairshare.RelayRequest.header:type_name -> fairshare.RelayRequest.HeaderEntry
-	14, // 7: fairshare.StandingsReply.WorkersEntry.value:type_name -> fairshare.WorkerStanding
-	26, // 8: fairshare.Ledger.Renew:input_type -> fairshare.RenewRequest
-	27, // 9: fairshare.Ledger.Beat:input_type -> fairshare.BeatRequest
-	17, // 10: fairshare.Ledger.Quiet:input_type -> fairshare.QuietRequest
-	28, // 11: fairshare.Ledger.Leave:input_type -> fairshare.LeaveRequest
-	29, // 12: fairshare.Ledger.Watch:input_type -> fairshare.WatchRequest
-	30, // 13: fairshare.Ledger.Commit:input_type -> fairshare.CommitRequest
-	31, // 14: fairshare.Ledger.Holder:input_type -> fairshare.HolderRequest
-	32, // 15: fairshare.Ledger.Accuse:input_type -> fairshare.AccuseRequest
-	33, // 16: fairshare.Ledger.Seal:input_type -> fairshare.SealRequest
-	34, // 17: fairshare.Ledger.Settle:input_type -> fairshare.SettleRequest
-	35, // 18: fairshare.Ledger.Identify:input_type -> fairshare.IdentifyRequest
-	36, // 19: fairshare.Ledger.Hold:input_type -> fairshare.HoldRequest
-	25, // 20: fairshare.Ledger.Announce:input_type -> fairshare.RendererReport
-	37, // 21: fairshare.Ledger.Locate:input_type -> fairshare.ManifestRequest
-	38, // 22: fairshare.Ledger.LocateCollection:input_type -> fairshare.CollectionRequest
-	10, // 23: fairshare.Ledger.Collect:input_type -> fairshare.CollectRequest
-	6,  // 24: fairshare.Witness.Doubt:input_type -> fairshare.DoubtRequest
-	8,  // 25: fairshare.Witness.Lease:input_type -> fairshare.LeaseLeftRequest
-	39, // 26: fairshare.Witness.Recall:input_type -> fairshare.Recollections
-	40, // 27: fairshare.Leader.Report:input_type -> fairshare.Usage
-	41, // 28: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
-	4,  // 29: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
-	36, // 30: fairshare.Leader.Hold:input_type -> fairshare.HoldRequest
-	25, // 31: fairshare.Leader.Announce:input_type -> fairshare.RendererReport
-	42, // 32: fairshare.Leader.Work:input_type -> fairshare.WorkRequest
-	43, // 33: fairshare.Leader.SearchWork:input_type -> fairshare.SearchWorkRequest
-	12, // 34: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
-	44, // 35: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
-	0,  // 36: fairshare.Lender.AwaitVisit:input_type -> fairshare.AwaitVisitRequest
-	2,  // 37: fairshare.Lender.AwaitOrders:input_type -> fairshare.AwaitOrdersRequest
-	45, // 38: fairshare.Lender.Copy:input_type -> fairshare.CopyRequest
-	46, // 39: fairshare.Lender.ReadCopy:input_type -> fairshare.ReadCopyRequest
-	47, // 40: fairshare.Lender.Adopt:input_type -> fairshare.PartReport
-	27, // 41: fairshare.Juror.Vouch:input_type -> fairshare.BeatRequest
-	17, // 42: fairshare.Juror.Unvouched:input_type -> fairshare.QuietRequest
-	48, // 43: fairshare.Renderer.Render:input_type -> fairshare.RenderJob
-	49, // 44: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
-	50, // 45: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
-	19, // 46: fairshare.Courier.Relay:input_type -> fairshare.RelayRequest
-	51, // 47: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
-	52, // 48: fairshare.Ledger.Beat:output_type -> fairshare.BeatReply
-	18, // 49: fairshare.Ledger.Quiet:output_type -> fairshare.QuietReply
-	53, // 50: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
-	54, // 51: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
-	55, // 52: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
-	56, // 53: fairshare.Ledger.Holder:output_type -> fairshare.HolderReply
-	57, // 54: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
-	58, // 55: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
-	59, // 56: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
-	60, // 57: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
-	61, // 58: fairshare.Ledger.Hold:output_type -> fairshare.HoldReply
-	62, // 59: fairshare.Ledger.Announce:output_type -> fairshare.AnnounceReply
-	63, // 60: fairshare.Ledger.Locate:output_type -> fairshare.Manifest
-	64, // 61: fairshare.Ledger.LocateCollection:output_type -> fairshare.CollectionManifest
-	11, // 62: fairshare.Ledger.Collect:output_type -> fairshare.CollectReply
-	7,  // 63: fairshare.Witness.Doubt:output_type -> fairshare.DoubtReply
-	9,  // 64: fairshare.Witness.Lease:output_type -> fairshare.LeaseLeftReply
-	39, // 65: fairshare.Witness.Recall:output_type -> fairshare.Recollections
-	65, // 66: fairshare.Leader.Report:output_type -> fairshare.Grants
-	66, // 67: fairshare.Leader.Gate:output_type -> fairshare.GateReply
-	5,  // 68: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
-	61, // 69: fairshare.Leader.Hold:output_type -> fairshare.HoldReply
-	62, // 70: fairshare.Leader.Announce:output_type -> fairshare.AnnounceReply
-	67, // 71: fairshare.Leader.Work:output_type -> fairshare.WorkReply
-	68, // 72: fairshare.Leader.SearchWork:output_type -> fairshare.SearchWorkReply
-	13, // 73: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
-	69, // 74: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
-	1,  // 75: fairshare.Lender.AwaitVisit:output_type -> fairshare.AwaitVisitReply
-	3,  // 76: fairshare.Lender.AwaitOrders:output_type -> fairshare.AwaitOrdersReply
-	70, // 77: fairshare.Lender.Copy:output_type -> fairshare.CopyReply
-	71, // 78: fairshare.Lender.ReadCopy:output_type -> fairshare.ReadCopyReply
-	72, // 79: fairshare.Lender.Adopt:output_type -> fairshare.PartAnswer
-	52, // 80: fairshare.Juror.Vouch:output_type -> fairshare.BeatReply
-	18, // 81: fairshare.Juror.Unvouched:output_type -> fairshare.QuietReply
-	73, // 82: fairshare.Renderer.Render:output_type -> fairshare.RenderReply
-	74, // 83: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
-	75, // 84: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
-	20, // 85: fairshare.Courier.Relay:output_type -> fairshare.RelayReply
-	47, // [47:86] is the sub-list for method output_type
-	8,  // [8:47] is the sub-list for method input_type
+	18, // 0: fairshare.StandingsReply.crawls:type_name -> fairshare.Standing
+	23, // 1: fairshare.StandingsReply.loads:type_name -> fairshare.StandingsReply.LoadsEntry
+	24, // 2: fairshare.StandingsReply.store_full:type_name -> fairshare.StandingsReply.StoreFullEntry
+	25, // 3: fairshare.StandingsReply.workers:type_name -> fairshare.StandingsReply.WorkersEntry
+	17, // 4: fairshare.StandingsReply.starts:type_name -> fairshare.Start
+	27, // 5: fairshare.StandingsReply.renderers:type_name -> fairshare.RendererReport
+	26, // 6: fairshare.RelayRequest.header:type_name -> fairshare.RelayRequest.HeaderEntry
+	16, // 7: fairshare.StandingsReply.WorkersEntry.value:type_name -> fairshare.WorkerStanding
+	28, // 8: fairshare.Ledger.Renew:input_type -> fairshare.RenewRequest
+	29, // 9: fairshare.Ledger.Beat:input_type -> fairshare.BeatRequest
+	19, // 10: fairshare.Ledger.Quiet:input_type -> fairshare.QuietRequest
+	30, // 11: fairshare.Ledger.Leave:input_type -> fairshare.LeaveRequest
+	31, // 12: fairshare.Ledger.Watch:input_type -> fairshare.WatchRequest
+	32, // 13: fairshare.Ledger.Commit:input_type -> fairshare.CommitRequest
+	33, // 14: fairshare.Ledger.Holder:input_type -> fairshare.HolderRequest
+	34, // 15: fairshare.Ledger.Accuse:input_type -> fairshare.AccuseRequest
+	35, // 16: fairshare.Ledger.Seal:input_type -> fairshare.SealRequest
+	36, // 17: fairshare.Ledger.Settle:input_type -> fairshare.SettleRequest
+	37, // 18: fairshare.Ledger.Identify:input_type -> fairshare.IdentifyRequest
+	38, // 19: fairshare.Ledger.Hold:input_type -> fairshare.HoldRequest
+	27, // 20: fairshare.Ledger.Announce:input_type -> fairshare.RendererReport
+	39, // 21: fairshare.Ledger.Locate:input_type -> fairshare.ManifestRequest
+	40, // 22: fairshare.Ledger.LocateCollection:input_type -> fairshare.CollectionRequest
+	12, // 23: fairshare.Ledger.Collect:input_type -> fairshare.CollectRequest
+	8,  // 24: fairshare.Witness.Doubt:input_type -> fairshare.DoubtRequest
+	10, // 25: fairshare.Witness.Lease:input_type -> fairshare.LeaseLeftRequest
+	41, // 26: fairshare.Witness.Recall:input_type -> fairshare.Recollections
+	42, // 27: fairshare.Leader.Report:input_type -> fairshare.Usage
+	43, // 28: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
+	6,  // 29: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
+	38, // 30: fairshare.Leader.Hold:input_type -> fairshare.HoldRequest
+	27, // 31: fairshare.Leader.Announce:input_type -> fairshare.RendererReport
+	44, // 32: fairshare.Leader.Work:input_type -> fairshare.WorkRequest
+	45, // 33: fairshare.Leader.SearchWork:input_type -> fairshare.SearchWorkRequest
+	14, // 34: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
+	4,  // 35: fairshare.Leader.AwaitPolicy:input_type -> fairshare.AwaitPolicyRequest
+	46, // 36: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
+	0,  // 37: fairshare.Lender.AwaitVisit:input_type -> fairshare.AwaitVisitRequest
+	2,  // 38: fairshare.Lender.AwaitOrders:input_type -> fairshare.AwaitOrdersRequest
+	47, // 39: fairshare.Lender.Copy:input_type -> fairshare.CopyRequest
+	48, // 40: fairshare.Lender.ReadCopy:input_type -> fairshare.ReadCopyRequest
+	49, // 41: fairshare.Lender.Adopt:input_type -> fairshare.PartReport
+	29, // 42: fairshare.Juror.Vouch:input_type -> fairshare.BeatRequest
+	19, // 43: fairshare.Juror.Unvouched:input_type -> fairshare.QuietRequest
+	50, // 44: fairshare.Renderer.Render:input_type -> fairshare.RenderJob
+	51, // 45: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
+	52, // 46: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
+	21, // 47: fairshare.Courier.Relay:input_type -> fairshare.RelayRequest
+	53, // 48: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
+	54, // 49: fairshare.Ledger.Beat:output_type -> fairshare.BeatReply
+	20, // 50: fairshare.Ledger.Quiet:output_type -> fairshare.QuietReply
+	55, // 51: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
+	56, // 52: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
+	57, // 53: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
+	58, // 54: fairshare.Ledger.Holder:output_type -> fairshare.HolderReply
+	59, // 55: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
+	60, // 56: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
+	61, // 57: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
+	62, // 58: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
+	63, // 59: fairshare.Ledger.Hold:output_type -> fairshare.HoldReply
+	64, // 60: fairshare.Ledger.Announce:output_type -> fairshare.AnnounceReply
+	65, // 61: fairshare.Ledger.Locate:output_type -> fairshare.Manifest
+	66, // 62: fairshare.Ledger.LocateCollection:output_type -> fairshare.CollectionManifest
+	13, // 63: fairshare.Ledger.Collect:output_type -> fairshare.CollectReply
+	9,  // 64: fairshare.Witness.Doubt:output_type -> fairshare.DoubtReply
+	11, // 65: fairshare.Witness.Lease:output_type -> fairshare.LeaseLeftReply
+	41, // 66: fairshare.Witness.Recall:output_type -> fairshare.Recollections
+	67, // 67: fairshare.Leader.Report:output_type -> fairshare.Grants
+	68, // 68: fairshare.Leader.Gate:output_type -> fairshare.GateReply
+	7,  // 69: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
+	63, // 70: fairshare.Leader.Hold:output_type -> fairshare.HoldReply
+	64, // 71: fairshare.Leader.Announce:output_type -> fairshare.AnnounceReply
+	69, // 72: fairshare.Leader.Work:output_type -> fairshare.WorkReply
+	70, // 73: fairshare.Leader.SearchWork:output_type -> fairshare.SearchWorkReply
+	15, // 74: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
+	5,  // 75: fairshare.Leader.AwaitPolicy:output_type -> fairshare.AwaitPolicyReply
+	71, // 76: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
+	1,  // 77: fairshare.Lender.AwaitVisit:output_type -> fairshare.AwaitVisitReply
+	3,  // 78: fairshare.Lender.AwaitOrders:output_type -> fairshare.AwaitOrdersReply
+	72, // 79: fairshare.Lender.Copy:output_type -> fairshare.CopyReply
+	73, // 80: fairshare.Lender.ReadCopy:output_type -> fairshare.ReadCopyReply
+	74, // 81: fairshare.Lender.Adopt:output_type -> fairshare.PartAnswer
+	54, // 82: fairshare.Juror.Vouch:output_type -> fairshare.BeatReply
+	20, // 83: fairshare.Juror.Unvouched:output_type -> fairshare.QuietReply
+	75, // 84: fairshare.Renderer.Render:output_type -> fairshare.RenderReply
+	76, // 85: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
+	77, // 86: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
+	22, // 87: fairshare.Courier.Relay:output_type -> fairshare.RelayReply
+	48, // [48:88] is the sub-list for method output_type
+	8,  // [8:48] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -1437,7 +1525,7 @@ func file_rpc_services_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rpc_services_proto_rawDesc), len(file_rpc_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   8,
 		},

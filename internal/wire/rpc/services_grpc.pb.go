@@ -894,14 +894,15 @@ var Witness_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	Leader_Report_FullMethodName     = "/fairshare.Leader/Report"
-	Leader_Gate_FullMethodName       = "/fairshare.Leader/Gate"
-	Leader_AwaitGate_FullMethodName  = "/fairshare.Leader/AwaitGate"
-	Leader_Hold_FullMethodName       = "/fairshare.Leader/Hold"
-	Leader_Announce_FullMethodName   = "/fairshare.Leader/Announce"
-	Leader_Work_FullMethodName       = "/fairshare.Leader/Work"
-	Leader_SearchWork_FullMethodName = "/fairshare.Leader/SearchWork"
-	Leader_Standings_FullMethodName  = "/fairshare.Leader/Standings"
+	Leader_Report_FullMethodName      = "/fairshare.Leader/Report"
+	Leader_Gate_FullMethodName        = "/fairshare.Leader/Gate"
+	Leader_AwaitGate_FullMethodName   = "/fairshare.Leader/AwaitGate"
+	Leader_Hold_FullMethodName        = "/fairshare.Leader/Hold"
+	Leader_Announce_FullMethodName    = "/fairshare.Leader/Announce"
+	Leader_Work_FullMethodName        = "/fairshare.Leader/Work"
+	Leader_SearchWork_FullMethodName  = "/fairshare.Leader/SearchWork"
+	Leader_Standings_FullMethodName   = "/fairshare.Leader/Standings"
+	Leader_AwaitPolicy_FullMethodName = "/fairshare.Leader/AwaitPolicy"
 )
 
 // LeaderClient is the client API for Leader service.
@@ -921,6 +922,8 @@ type LeaderClient interface {
 	SearchWork(ctx context.Context, in *wire.SearchWorkRequest, opts ...grpc.CallOption) (*wire.SearchWorkReply, error)
 	// Standings is for the other coordinators, which ask about once a second.
 	Standings(ctx context.Context, in *StandingsRequest, opts ...grpc.CallOption) (*StandingsReply, error)
+	// AwaitPolicy is for any coordinator. It returns once each worker that uses a host without asking has heard its policy, or has lost its lease.
+	AwaitPolicy(ctx context.Context, in *AwaitPolicyRequest, opts ...grpc.CallOption) (*AwaitPolicyReply, error)
 }
 
 type leaderClient struct {
@@ -1011,6 +1014,16 @@ func (c *leaderClient) Standings(ctx context.Context, in *StandingsRequest, opts
 	return out, nil
 }
 
+func (c *leaderClient) AwaitPolicy(ctx context.Context, in *AwaitPolicyRequest, opts ...grpc.CallOption) (*AwaitPolicyReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AwaitPolicyReply)
+	err := c.cc.Invoke(ctx, Leader_AwaitPolicy_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // LeaderServer is the server API for Leader service.
 // All implementations should embed UnimplementedLeaderServer
 // for forward compatibility.
@@ -1028,6 +1041,8 @@ type LeaderServer interface {
 	SearchWork(context.Context, *wire.SearchWorkRequest) (*wire.SearchWorkReply, error)
 	// Standings is for the other coordinators, which ask about once a second.
 	Standings(context.Context, *StandingsRequest) (*StandingsReply, error)
+	// AwaitPolicy is for any coordinator. It returns once each worker that uses a host without asking has heard its policy, or has lost its lease.
+	AwaitPolicy(context.Context, *AwaitPolicyRequest) (*AwaitPolicyReply, error)
 }
 
 // UnimplementedLeaderServer should be embedded to have
@@ -1060,6 +1075,9 @@ func (UnimplementedLeaderServer) SearchWork(context.Context, *wire.SearchWorkReq
 }
 func (UnimplementedLeaderServer) Standings(context.Context, *StandingsRequest) (*StandingsReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Standings not implemented")
+}
+func (UnimplementedLeaderServer) AwaitPolicy(context.Context, *AwaitPolicyRequest) (*AwaitPolicyReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method AwaitPolicy not implemented")
 }
 func (UnimplementedLeaderServer) testEmbeddedByValue() {}
 
@@ -1225,6 +1243,24 @@ func _Leader_Standings_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Leader_AwaitPolicy_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AwaitPolicyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LeaderServer).AwaitPolicy(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Leader_AwaitPolicy_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LeaderServer).AwaitPolicy(ctx, req.(*AwaitPolicyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Leader_ServiceDesc is the grpc.ServiceDesc for Leader service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -1263,6 +1299,10 @@ var Leader_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Standings",
 			Handler:    _Leader_Standings_Handler,
+		},
+		{
+			MethodName: "AwaitPolicy",
+			Handler:    _Leader_AwaitPolicy_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
@@ -15,8 +16,15 @@ import (
 	"github.com/harborlight/fairshare/internal/gate"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
+	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
+	"github.com/harborlight/fairshare/internal/wire/timing"
 )
+
+// leaderRetry is the time between two tries to ask the leader.
+const leaderRetry = 50 * time.Millisecond
 
 func (s *Service) addHostRoutes(r *httpapi.Router) {
 	httpapi.Add(r, httpapi.Route{ID: "list-hosts", Method: http.MethodGet, Path: "/v1/hosts", Access: httpapi.Operator,
@@ -99,13 +107,42 @@ func (s *Service) setHost(ctx context.Context, caller httpapi.Caller, in *setHos
 	if err != nil {
 		return nil, err
 	}
-	err = s.cfg.Ledger.EditHost(ctx, caller.Call, []string{host}, func(old *wire.HostRecord) (*wire.HostRecord, error) {
+	err = s.editHost(ctx, caller, []string{host}, func(old *wire.HostRecord) (*wire.HostRecord, error) {
 		if old != nil && in.IfNoneMatch != "" {
 			return nil, fmt.Errorf("%w: %s has a politeness already; change that", ledger.ErrConflict, host)
 		}
 		return record, nil
 	})
 	return httpapi.ReplyWith(describeHost(host, record), err)
+}
+
+// editHost changes a host's politeness, which is stored under some names, and waits until the workers have heard of it.
+func (s *Service) editHost(ctx context.Context, caller httpapi.Caller, names []string, edit func(*wire.HostRecord) (*wire.HostRecord, error)) error {
+	err := s.cfg.Ledger.EditHost(ctx, caller.Call, names, edit)
+	if err != nil || len(names) == 0 || failpoint.On("unawaited-limit") {
+		return err
+	}
+	for !s.workersKnow(ctx, gate.HostName(names[0])) {
+		if !wait.Sleep(ctx, leaderRetry) {
+			return ledger.ErrUnavailable
+		}
+	}
+	return nil
+}
+
+// workersKnow asks the leader, which answers once they do. A worker that is cut off counts until its lease ends, and no ride outlasts that.
+func (s *Service) workersKnow(ctx context.Context, host string) bool {
+	if leases, _ := ledger.View2(s.cfg.Ledger, (*rules.Workers).Leases); len(leases) == 0 {
+		return true
+	}
+	address, _ := ledger.View2(s.cfg.Ledger, (*rules.Workers).Leader)
+	if address == "" {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, timing.AwaitHolderFor) // The leader may have frozen.
+	defer cancel()
+	_, err := rpc.NewLeaderClient(s.cfg.Network.Conn(address)).AwaitPolicy(ctx, &rpc.AwaitPolicyRequest{Name: host})
+	return err == nil
 }
 
 func storedHost(r api.HostRequest) (*wire.HostRecord, error) {
@@ -129,7 +166,7 @@ func (s *Service) updateHost(ctx context.Context, caller httpapi.Caller, in *upd
 	if err != nil {
 		return nil, err
 	}
-	err = s.cfg.Ledger.EditHost(ctx, caller.Call, names, func(old *wire.HostRecord) (*wire.HostRecord, error) {
+	err = s.editHost(ctx, caller, names, func(old *wire.HostRecord) (*wire.HostRecord, error) {
 		if old == nil {
 			return nil, fmt.Errorf("host policy %w", ledger.ErrNotFound)
 		}
@@ -168,7 +205,7 @@ func (s *Service) deleteHost(ctx context.Context, caller httpapi.Caller, in *Hos
 	if len(names) == 0 {
 		return nil, fmt.Errorf("host policy %w", ledger.ErrNotFound)
 	}
-	return nil, s.cfg.Ledger.EditHost(ctx, caller.Call, names, func(*wire.HostRecord) (*wire.HostRecord, error) { return nil, nil })
+	return nil, s.editHost(ctx, caller, names, func(*wire.HostRecord) (*wire.HostRecord, error) { return nil, nil })
 }
 
 func describeHost(host string, record *wire.HostRecord) api.HostPolicy {

@@ -2,6 +2,7 @@
 package admin
 
 import (
+	"context"
 	"net/http"
 
 	"github.com/harborlight/fairshare/internal/coordinator/monitor"
@@ -24,6 +25,9 @@ type Config struct {
 	ReplayURL string // of ReplayWeb.page; empty if the operator wants none
 
 	Problems httpapi.Problems
+
+	// AwaitCrawls returns once the requests of a tenant's crawls follow its limits.
+	AwaitCrawls func(ctx context.Context, tenant string) error
 }
 
 // A Service manages accounts and settings. A tenant is one institution's account, and the operator runs

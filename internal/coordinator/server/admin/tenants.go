@@ -12,6 +12,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/server/owned"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -91,6 +92,9 @@ func (s *Service) updateTenant(ctx context.Context, caller httpapi.Caller, in *u
 			return storedLimits(limits)
 		})
 	})
+	if err == nil && !failpoint.On("unawaited-limit") {
+		err = s.cfg.AwaitCrawls(ctx, in.Name)
+	}
 	if err != nil {
 		return nil, err
 	}

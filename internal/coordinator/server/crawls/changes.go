@@ -177,11 +177,36 @@ func (s *Service) awaitingHolder(do write) write {
 		replaced := func(part rules.Holding) bool {
 			return ledger.Ask(s.cfg.Ledger, (*rules.Crawls).Holding, string(part.Partition)).Token != part.Token
 		}
-		if c.Head.Token != before[0].Token || slices.ContainsFunc(before[1:], replaced) || !s.holdersConfirm(asking, before, c) {
+		if c.Head.Token != before[0].Token || slices.ContainsFunc(before[1:], replaced) || !s.holdersConfirm(asking, before, c.Version) {
 			return c, s.outwaitHolder(ctx, written)
 		}
 		return c, s.outwaitHolder(ctx, seized) // a former one
 	}
+}
+
+// AwaitTenant returns once the requests of all a tenant's crawls follow what has been written.
+func (s *Service) AwaitTenant(ctx context.Context, tenant string) error {
+	written := time.Now()
+	asking, cancel := context.WithTimeout(ctx, timing.AwaitHolderFor)
+	defer cancel()
+	var calls errgroup.Group
+	var seized time.Time
+	for id, version := range ledger.Ask(s.cfg.Ledger, (*rules.Crawls).StartedBy, tenant) {
+		holdings := ledger.Ask(s.cfg.Ledger, (*rules.Crawls).Holdings, id)
+		if at := ledger.Ask(s.cfg.Ledger, (*rules.Crawls).Seized, id); at.After(seized) { // after the holdings, so that no holder slips between them
+			seized = at
+		}
+		calls.Go(func() error {
+			if !s.holdersConfirm(asking, holdings, version) {
+				return ledger.ErrUnavailable
+			}
+			return nil
+		})
+	}
+	if calls.Wait() != nil && written.After(seized) {
+		return s.outwaitHolder(ctx, written)
+	}
+	return s.outwaitHolder(ctx, seized)
 }
 
 // outwaitHolder returns once a holder that cannot be asked follows what was written by then. Even a dead holder may have borrowers.
@@ -192,13 +217,13 @@ func (s *Service) outwaitHolder(ctx context.Context, written time.Time) error {
 	return s.cfg.Ledger.AwaitRides(ctx, written)
 }
 
-// holdersConfirm reports whether the holders of a crawl's partitions say in time that they follow c. A root makes no requests, and is not asked.
-func (s *Service) holdersConfirm(ctx context.Context, holdings []rules.Holding, c ledger.Crawl) bool {
+// holdersConfirm reports whether the holders of a crawl's partitions say in time that they follow a version. A root makes no requests, and is not asked.
+func (s *Service) holdersConfirm(ctx context.Context, holdings []rules.Holding, version int64) bool {
 	var calls errgroup.Group
 	for _, h := range holdings {
 		if h.Address != "" && (h.Partition.IsPart() || len(holdings) == 1) {
 			calls.Go(func() error {
-				request := &rpc.AwaitOrdersRequest{Crawl: string(h.Partition), Version: c.Version}
+				request := &rpc.AwaitOrdersRequest{Crawl: string(h.Partition), Version: version}
 				_, err := rpc.NewLenderClient(s.cfg.Network.Conn(h.Address)).AwaitOrders(ctx, request)
 				return err
 			})
