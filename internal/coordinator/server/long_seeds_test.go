@@ -3,6 +3,8 @@ package server
 import (
 	"encoding/json"
 	"fmt"
+	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -19,6 +21,11 @@ func TestACrawlKeepsAThousandSeedsHoweverLongTheyAre(t *testing.T) {
 		o.want(200, "library", "POST /v1/crawls/"+id+"/cancel", "")
 		if shown, _ := json.Marshal(o.want(200, "library", "GET /v1/crawls/"+id, "")["seeds"]); string(shown) != string(text) {
 			t.Errorf("its status shows %d of their %d bytes", len(shown), len(text))
+		}
+		r, w := httptest.NewRequestWithContext(o.ctx, "GET", "/v1/crawls/"+id+"/seeds", nil), httptest.NewRecorder()
+		r.Header.Set("Authorization", "Bearer "+o.tokens["library"])
+		if o.api.ServeHTTP(w, r); !slices.Equal(strings.Fields(w.Body.String()), seeds) {
+			t.Errorf("it gives back %d bytes with the status %d", w.Body.Len(), w.Code)
 		}
 	})
 }
