@@ -22,7 +22,7 @@ A new gate first waits to hear all workers, and marks the grants that it inherit
 Raising or deleting a limit waits too. A deleted limit may uncover a stricter wildcard, and one rule is simpler than two.
 
 ## What it costs
-In simulated time, nine answers in a healthy cluster took 64 to 129 ms without the wait, and 61 to 434 ms with it. Both include the wait for the store. The crawl was busy, and had borrowers. We did not time real processes, or a tenant with thousands of running crawls, whose holders get one call for each.
+In simulated time, nine answers in a healthy cluster took 64 to 129 ms without the wait. With it, 40 limits of a host took 53 to 173 ms. 40 limits of a tenant took 72 to 533 ms, probably since the holder must tell its borrowers, as for a `PATCH`. All include the wait for the store. We did not time real processes, or a tenant with thousands of running crawls, whose holders get one call for each.
 
 ## How it is checked
 `internal/faulttest/limits_confirmed_test.go` sets the limit of a host, of a wildcard and of a tenant. With the planted bug `unawaited-limit`, a host gets 37 to 42 requests in the 6 s after the answer, where the test allows 5.
