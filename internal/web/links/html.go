@@ -109,6 +109,11 @@ type htmlScanner struct {
 	shown      int      // characters that a browser shows before any script has run, counted up to littleText
 }
 
+// reset makes the scanner as new, but keeps the memory of its lists.
+func (s *htmlScanner) reset() {
+	*s = htmlScanner{refs: s.refs[:0], cues: s.cues[:0], named: s.named[:0], data: s.data[:0], givers: s.givers[:0]}
+}
+
 func (s *htmlScanner) isXML() bool {
 	return s.format == formatXHTML || s.format == formatFeed || s.format == formatXSLT
 }

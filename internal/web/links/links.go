@@ -235,7 +235,7 @@ func (f *Finder) forget() {
 	if len(f.scanner.text) > 1<<20 {
 		*f = Finder{}
 	}
-	f.scanner = htmlScanner{refs: f.scanner.refs[:0], named: f.scanner.named[:0], data: f.scanner.data[:0], givers: f.scanner.givers[:0]}
+	f.scanner.reset()
 	f.doc, f.yield, f.outerBases = Document{}, nil, nil
 	f.charset, f.menu = charset{}, menu{}
 	f.summary = Summary{}
@@ -246,7 +246,8 @@ func (f *Finder) findInMarkup(body []byte, format format) {
 	s.reader = f.doc.Reader // Further scans go without it, so that it gets each text once.
 	s.scan(body, format)
 	if f.charset.declare(s.charset); f.charset.isShifted() {
-		body, *s = f.charset.unshift(body), htmlScanner{refs: s.refs[:0], named: s.named[:0], data: s.data[:0], givers: s.givers[:0]}
+		body = f.charset.unshift(body)
+		s.reset()
 		s.scan(body, format)
 	}
 	f.nofollow = f.nofollow || s.nofollow

@@ -82,8 +82,8 @@ func (t *tokens) add(other tokens) { t.hash, t.bytes = t.hash+other.hash, t.byte
 
 // Begin starts the sketch of the page at a normalised URL.
 func (s *Sketcher) Begin(url string) {
-	*s = Sketcher{sketch: sketch{marks: s.marks[:0], figures: s.figures[:0], pictures: s.pictures[:0], previews: s.previews[:0]}, url: url, page: s.page, parts: s.parts}
-	s.host = []byte(strings.TrimPrefix(weburl.Host(url), "www."))
+	*s = Sketcher{sketch: sketch{marks: s.marks[:0], figures: s.figures[:0], pictures: s.pictures[:0], previews: s.previews[:0]}, url: url, host: s.host, page: s.page, parts: s.parts, speller: s.speller}
+	s.host = append(s.host[:0], strings.TrimPrefix(weburl.Host(url), "www.")...)
 	s.page.parse([]byte(url))
 	for _, word := range s.page.words {
 		s.inURL |= bitOf(word)
