@@ -269,6 +269,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 300 | [An independent check of changes](300-a-check-of-changes.md) |
 | 294 | [Connections are kept by HTTP/2](294-keep-connections-by-http2.md) |
 | 295 | [Early commits, and the collector's pace](295-early-commits-and-the-collector.md) |
+| 311 | [The cost of searching a page](311-the-cost-of-searching-a-page.md) |
 | 297 | [Steady crawls and lines, in place of one stream for each worker](297-steady-crawls-and-lines.md) |
 | 310 | [An independent check of connections](310-a-check-of-connections.md) |
 
