@@ -27,7 +27,7 @@ func (s *story) checkFencing() {
 	// pages would be missing from the counts that were shown after it was replaced.
 	for i, lease := range s.final.Leases {
 		if after, ok := s.askedAfter(replaced[i]); ok && s.savedUnder(lease) > after.Saved {
-			s.breach(Fencing, "has %d records under lease %v and earlier ones, but had saved only %d at %s, when that had a successor",
+			s.breach(Fencing, "has %d records up to the last under lease %v, but had saved only %d at %s, when that had a successor",
 				s.savedUnder(lease), lease, after.Saved, at(after.Sent))
 		}
 	}
@@ -64,11 +64,12 @@ func (s *story) replacedAt(lease record.Lease) time.Duration {
 	return never
 }
 
-// savedUnder counts the final archive's pages under the lease and its predecessors.
+// savedUnder counts the final archive's pages up to the last of the lease and its predecessors.
+// Other parts' pages among them count too, since the counts that users see are those of the whole crawl.
 func (s *story) savedUnder(lease record.Lease) (pages int64) {
-	for _, page := range s.final.Pages {
+	for i, page := range s.final.Pages {
 		if l := s.final.Leases[page.Lease]; l.Partition == lease.Partition && l.Token <= lease.Token {
-			pages++
+			pages = int64(i) + 1
 		}
 	}
 	return pages
