@@ -53,7 +53,7 @@ That runs 1,000 storms, and all passed in 13 minutes on five cores. In 571 the c
 
 `FAIRSHARE_PARTS=3` and `FAIRSHARE_SPLITS=1` run all of `internal/faulttest` with divided crawls. The tests that call `forWholeSeeds` stay undivided. They are about what a divided crawl does otherwise:
 
-- Its first page under `max_pages` needs a commit of the part and one of the root, so it does not start while the store is away.
+- Its first page under `max_pages` needs a commit of the part and one of the root, so it did not start while the store was away. [316](316-a-check-of-divided-crawls.md) mended that.
 - While the store or the coordinators are away, it fetches on only within each part, since mail waits for commits.
 - Its holders never go on through a restart of the coordinators. They load their heads again, which took 2 s in one run.
 - Its own head has no standby and no frontier, and its root's worker may only be a borrower. Those tests look at that head and that worker.

@@ -22,7 +22,7 @@ import (
 
 func TestAStartDoesNotWaitForTheStore(t *testing.T) {
 	t.Parallel()
-	forWholeSeeds(t, 3, arriveAt(2, 11*second, 12*second), func(r *run, _ *dice) {
+	forSeeds(t, 3, arriveAt(2, 11*second, 12*second), func(r *run, _ *dice) {
 		r.sleep(10 * second)
 		r.during("the store is a little slow", func() {
 			defer r.impose(condition{store: func(_ string, _ storetest.Op, f *storetest.Fault) { f.Delay = 300 * ms }})()
@@ -82,7 +82,7 @@ func TestAFirstRequestIsCutIfTheGateDoesNotConfirmItsGrant(t *testing.T) {
 		arriveAt(2, 11*second, 12*second)(r)
 		r.users[1].site.latency = 3 * second
 	}
-	forWholeSeeds(t, 3, slowSite, func(r *run, _ *dice) {
+	forSeeds(t, 3, slowSite, func(r *run, _ *dice) {
 		asked := func(q request) bool { return q.site == r.users[1].site }
 		r.sleep(10 * second)
 		r.during("the worker loses the leader before the host is listed", func() {

@@ -75,7 +75,7 @@ func TestCrawlsStartAndStopWhileTheStoreIsAway(t *testing.T) {
 		}
 		r.users[1].plan = nil
 	}
-	forWholeSeeds(t, seeds(t)/4, arriveInTheOutage, func(r *run, d *dice) {
+	forSeeds(t, seeds(t)/4, arriveInTheOutage, func(r *run, d *dice) {
 		r.sleep(d.between(2*second, 10*second))
 		r.during("the store is away", func() {
 			defer r.impose(pick(d, stallStore, failStore)(everyone))()

@@ -136,7 +136,7 @@ func TestCrawlsStartInTimeWhileCoordinatorsBootstrapWithAVerySlowStore(t *testin
 
 // bootstrapWithSlowStore has a crawl arrive as the coordinators restart. Opening an epoch takes several calls to the store, one after another.
 func bootstrapWithSlowStore(t *testing.T, delay time.Duration, judge func(*run)) {
-	forWholeSeeds(t, 1, arriveAt(2, 10*second+ms, 10*second+100*ms), func(r *run, _ *dice) {
+	forSeeds(t, 1, arriveAt(2, 10*second+ms, 10*second+100*ms), func(r *run, _ *dice) {
 		r.sleep(10 * second)
 		r.during("the coordinators restart while the store is slow", func() {
 			defer r.impose(condition{store: func(_ string, _ storetest.Op, f *storetest.Fault) { f.Delay = delay }})()

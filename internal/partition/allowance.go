@@ -47,6 +47,16 @@ func (a *Allowance) pagesGranted(saved int64) (left int64, limited bool) {
 	return 0, false
 }
 
+// firstPages returns how many pages a part may save without a grant, so that its start waits for no commit. It is only for a part
+// that has committed nothing, under a max_pages that was never lowered. The root has then granted nothing to any part,
+// and these pages add up to no more than the limit, whenever each part has read that.
+func (a *Allowance) firstPages(of *wire.Buckets) int64 {
+	if limit := a.MaxPages; limit != nil {
+		return min(min(*limit, minWanted*wire.AllBuckets)*int64(of.End-of.First)/wire.AllBuckets, minWanted)
+	}
+	return 0
+}
+
 // hasAllPages reports whether the crawl has reached max_pages. Only the root knows that for sure of a divided crawl.
 func (a *Allowance) hasAllPages(saved int64) bool {
 	return a.MaxPages != nil && max(saved, a.archived) >= *a.MaxPages

@@ -1,6 +1,7 @@
 package partition
 
 // The root of a divided crawl grants each partition some pages of max_pages at a time, and a partition saves no page beyond its grants.
+// A new crawl's parts begin with a few pages each, which the root counts as saved before: see Allowance.firstPages.
 // When the root has none left to grant, each partition returns those that it is not about to use.
 
 import (

@@ -152,6 +152,9 @@ func (p *division) follow(now time.Time, a *wire.PartAnswer) {
 // open must be called before Restore, if the crawl is divided. The spans are those that the log has.
 func (p *division) open(a *wire.Assignment, log []*wire.LogEntry, spans []*wire.Span) {
 	p.state, p.spans, p.adoptedBytes = stateOf(a, log), spans, a.Head.SealedBytes
+	if a.Head.Position.GetSequence() == 0 && a.LimitVersion == 0 {
+		p.state.SavedBefore = p.allowance.firstPages(a.Head.Buckets)
+	}
 	if p.half != frontier.NotSplit {
 		p.splitAt = a.Head.Position.Sequence
 	} else if len(log) > 0 {

@@ -50,10 +50,11 @@ func (a *Admission) enterInParts(s Submission, record *wire.CrawlRecord, root *w
 	return nil
 }
 
-// partsFor returns the number of parts with which a crawl begins, or zero.
+// partsFor returns the number of parts with which a crawl begins, or zero. One with max_slots stays whole, unless a test divides
+// every crawl: its idle parts would leave their slots unused, and the limit could not be lowered below their number.
 func (a *Admission) partsFor(s Submission) int {
 	parts := a.config.Parts
-	if list := a.seedLists.listed(s.SeedList); parts == 0 && list.GetDomains() > wholeDomains {
+	if list := a.seedLists.listed(s.SeedList); parts == 0 && list.GetDomains() > wholeDomains && s.Spec.Limits.MaxSlots == nil {
 		parts = max(leastParts, a.workers.count()/workersPerPart, int(list.Seeds/seedsPerPart))
 	}
 	if slots := s.Spec.Limits.MaxSlots; !mayBeDivided(&s.Spec) || slots != nil && *slots == 1 {

@@ -11,6 +11,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -191,6 +192,10 @@ func TestALowerMaxPagesCountsUnadoptedPagesAndVoidsGrants(t *testing.T) {
 	}
 }
 
+func TestADividedCrawlTakesAMaxSlotsOfOne(t *testing.T) {
+	knownbug.Shows(t, "2791", newDividedBook(t).edit(func(spec *crawl.Spec) { spec.Limits.MaxSlots = new(1) }))
+}
+
 func TestThePartsSlotsAddUpToMaxSlots(t *testing.T) {
 	b := newDividedBook(t)
 	for slots := 1; slots < 12; slots++ {
@@ -299,8 +304,10 @@ func TestACrawlBeginsDividedIfItsListHasOverAHundredThousandDomains(t *testing.T
 	for _, c := range []struct {
 		workers, parts int
 		seeds, domains int64
+		maxSlots       *int
 	}{
-		{12, 0, 5e6, 100_000}, {12, 6, 100_001, 100_001}, {1, 2, 200_000, 200_000}, {12, 20, 20e6, 500_000}, {300, 64, 200_000, 200_000},
+		{12, 0, 5e6, 100_000, nil}, {12, 6, 100_001, 100_001, nil}, {1, 2, 200_000, 200_000, nil}, {12, 20, 20e6, 500_000, nil},
+		{300, 64, 200_000, 200_000, nil}, {12, 0, 200_000, 200_000, new(100)},
 	} {
 		b := newBook(t, 10)
 		for i := range c.workers {
@@ -311,7 +318,9 @@ func TestACrawlBeginsDividedIfItsListHasOverAHundredThousandDomains(t *testing.T
 		b.write(kv.Txn{Then: []kv.Write{{Key: "list/list", Value: list}}})
 		b.do(func(s *rules.State, t *rules.Tx) {
 			s.Admit(t, func(a *rules.Admission) {
-				_, err := a.Submit(rules.Submission{ID: "giant", Spec: crawl.DefaultSpec(), SeedList: "list"})
+				spec := crawl.DefaultSpec()
+				spec.Limits.MaxSlots = c.maxSlots
+				_, err := a.Submit(rules.Submission{ID: "giant", Spec: spec, SeedList: "list"})
 				b.check(err)
 			})
 		})
