@@ -16,7 +16,7 @@ func TestADividedCrawlWithMaxPagesStartsWhileTheStoreIsAway(t *testing.T) {
 	t.Parallel()
 	limitPages := func(r *run) {
 		arriveAt(2, 11*second, 12*second)(r)
-		r.users[1].spec.Limits.MaxPages = new(int64(5))
+		r.users[1].spec.Limits.MaxPages = new(int64(10))
 	}
 	forDividedSeeds(t, 3, someParts(), limitPages, func(r *run, d *dice) {
 		u := r.users[1]

@@ -8,6 +8,6 @@ Status: mended
 
 **Cause.** A part had no pages until the root granted some. That took a commit of every part, and then one of the root.
 
-**Fix.** A part that has committed nothing begins with its buckets' share of the limit, and with 256 pages at most (`Allowance.firstPages`). Its first commit tells the root. A part still waits if the limit is below the number of parts, or was lowered before the part's first commit.
+**Fix.** A part that has committed nothing begins with its buckets' share of the limit, and with 256 pages at most (`Allowance.firstPages`). Its first commit tells the root. A part still waits if its share of the limit is less than one page, or if the limit was lowered before the part's first commit.
 
 **Test.** `TestADividedCrawlWithMaxPagesStartsWhileTheStoreIsAway` in `internal/faulttest`.
