@@ -140,6 +140,9 @@ func serveLine(impl any, method grpc.MethodHandler, stream grpc.ServerStream) er
 	within := func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 		ctx, cancel := context.WithTimeout(ctx, call.timeout)
 		defer cancel()
+		if err := ctx.Err(); err != nil { // A caller that has just thawed sends before its timers fire.
+			return nil, err
+		}
 		return handle(ctx, request)
 	}
 	for {

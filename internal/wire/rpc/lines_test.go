@@ -121,6 +121,24 @@ func TestEachOfManyCallsGetsItsOwnReplyOrError(t *testing.T) {
 	callers.Wait()
 }
 
+// overdue is a context whose deadline has passed and whose timer has not fired yet, as in a process that has just thawed.
+type overdue struct{ context.Context }
+
+func (overdue) Deadline() (time.Time, bool) { return time.Now().Add(-time.Second), true }
+
+func TestACallWhoseDeadlineHasPassedIsNotServed(t *testing.T) {
+	client := newEcho(t, func(_ context.Context, r *wire.WorkRequest) error {
+		if r.Lease == "late" {
+			t.Error("it was served")
+		}
+		return nil
+	})
+	mustEcho(t, t.Context(), client, "in time")
+	if _, err := client.Work(overdue{t.Context()}, &wire.WorkRequest{Lease: "late"}); status.Code(err) != codes.DeadlineExceeded {
+		t.Errorf("its error is %v", err)
+	}
+}
+
 func TestALineThatBrokeWhileIdleFailsNoCall(t *testing.T) {
 	_, pool := newPair(t)
 	nothing := func(context.Context, *wire.WorkRequest) error { return nil }
