@@ -171,7 +171,10 @@ func (c *manyCrawl) begin(w *manyWorker) func() {
 				if !started {
 					started = true
 					w.unstarted.Add(-1)
-					w.record("start of "+series, time.Unix(0, sent), true)
+					// A crawl that is moved before its first commit begins again, after a rest.
+					if _, again := w.begun.LoadOrStore(c.Crawl, true); !again {
+						w.record("start of "+series, time.Unix(0, sent), true)
+					}
 				}
 			}
 			if next.IsZero() {
