@@ -125,3 +125,16 @@ func TestAReportAfterALostAnswerIsWhole(t *testing.T) {
 		t.Errorf("%d crawls were only named, and %d have grants", len(c.report.Steady), len(c.grants))
 	}
 }
+
+// If no report fails between two leaders, the first that the new one hears only names the steady crawls.
+func TestANewLeaderDoesNotGiveAwayTheSlotsOfCrawlsThatAreOnlyNamed(t *testing.T) {
+	c := newThrong(t, 100)
+	c.elect()
+	for range 4 {
+		if c.rounds(1); len(c.grants) > 0 { // Otherwise the last leader's stand.
+			c.mustHave("giant", 80)
+			c.mustHave("0", 0.5)
+		}
+	}
+	c.mustHave("giant", 80)
+}
