@@ -184,6 +184,39 @@ func TestReleaseGoesToTheNamedSuccessor(t *testing.T) {
 	})
 }
 
+func TestAWorkerHandsOverManyCrawlsAtOnceAndTheyAreSpread(t *testing.T) {
+	const crawls, heirs = 90, 3
+	simulate(t, options{}, func(c *cluster) {
+		w := c.join("w1")
+		for range crawls {
+			c.submit("library")
+		}
+		held := must(c.ledgers[1].Watch(c.ctx, &wire.WatchRequest{Lease: w.id})).Changed
+		for i := range heirs {
+			c.join(fmt.Sprint("heir", i))
+		}
+		began := time.Now()
+		var steps sync.WaitGroup
+		for _, a := range held {
+			steps.Go(func() {
+				w.commit(&wire.Commit{Crawl: a.Crawl, Token: a.Head.Token, WantsStandby: true})
+				w.commit(ending(advance(a, 1, 1), wire.Ending_RELEASE))
+			})
+		}
+		steps.Wait()
+		if took := time.Since(began); len(held) != crawls || took > time.Second {
+			c.Errorf("%d crawls took %v of simulated time", len(held), took)
+		}
+		got := map[string]int{}
+		for _, a := range held {
+			got[c.crawl(a.Crawl).Worker]++
+		}
+		if len(got) != heirs || got[w.id] > 0 || max(got["heir0"], got["heir1"], got["heir2"]) > crawls*2/3 {
+			c.Errorf("they went to %v", got)
+		}
+	})
+}
+
 func TestWatchReturnsAsSoonAsThereIsNews(t *testing.T) {
 	withHolder(t, func(w *worker, a *wire.Assignment) {
 		known := map[string]*wire.AssignmentVersion{a.Crawl: {Token: a.Head.Token, Version: a.Version}}

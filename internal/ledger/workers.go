@@ -96,7 +96,7 @@ func (l *Ledger) assignments(ctx context.Context, request *wire.WatchRequest, re
 	return reply, err
 }
 
-// Commit advances heads, each one if it passes its own checks, and renews the lease.
+// Commit advances heads, each one if it passes its own checks, and renews the lease unless it is a step of a hand-over.
 func (l *Ledger) Commit(ctx context.Context, request *wire.CommitRequest) (*wire.CommitReply, error) {
 	named := make(map[string]bool, len(request.Commits))
 	for _, commit := range request.Commits {
@@ -122,12 +122,18 @@ func (l *Ledger) Commit(ctx context.Context, request *wire.CommitRequest) (*wire
 	return &wire.CommitReply{Results: results}, nil
 }
 
+// isHandOverStep reports whether a request only asks for a standby for one partition, or releases it. That renews no lease,
+// since a lane's batch writes a key only once: a worker that is stopping could take only twenty such steps a second.
+func isHandOverStep(request *wire.CommitRequest) bool {
+	return len(request.Commits) == 1 && (request.Commits[0].Position == nil || request.Commits[0].Ending == wire.Ending_RELEASE)
+}
+
 // commitPart fills in the results from start to end. A commit whose crawl keeps being changed is
 // handed back to the worker, unless it came alone, so that the others' answer does not wait for it.
 func (l *Ledger) commitPart(ctx context.Context, request *wire.CommitRequest, results []*wire.CommitResult, start, end int) error {
 	commit := func(lane *kv.Lane, tries, from, to int) error {
 		return l.try(ctx, OwnWork, lane, tries, func(s *rules.State, t *rules.Tx) error {
-			s.Workers.Commit(t, request.Lease, request.Commits[from:to], results[from:to], from == 0)
+			s.Workers.Commit(t, request.Lease, request.Commits[from:to], results[from:to], from == 0 && !isHandOverStep(request))
 			return nil
 		})
 	}
