@@ -46,7 +46,7 @@ Each column adds to those before it. The coordinators and the load shared three 
 | B: a start at p99 | 499, 547, 657 ms | 383, 476, 504 ms |
 | B: the simulated workers' cores | 0.79, 0.83, 0.79 | 0.67, 0.69, 0.64 |
 
-The followers take as much as before. In three runs of A, one each after steps 1, 2 and 3, one or two starts took 20 s, which is one rest. We did not find out why.
+The followers take as much as before. In three runs of A, one each after steps 1, 2 and 3, one or two starts took 20 s, which is one rest. The benchmark had counted those starts twice: see [314](314-a-check-of-lines-and-steady-crawls.md).
 
     go test ./internal/coordinator -run xxx -bench ManyCrawls -benchtime 1x -many.kill 0 \
         -many.crawls 10000 -many.workers 400 -many.delay 20s -many.new 300 -many.polls 50 -many.fill 1500 -many.warm 12s -many.span 20s   # A
@@ -59,7 +59,7 @@ The benchmark's demands never change, which favours step 2. So we also ran `thou
 ## What it costs
 - A steady crawl's slots in use are shown as a mean over up to 5 s, and that late.
 - When the level falls suddenly, steady crawls keep their slots for one more plan.
-- Among over 1,000 crawls, a running crawl's file may be sealed up to 10 s later.
+- Among over 1,000 crawls, a running crawl's file may be sealed up to 10 s later, or 20 s if it is due for its age.
 - A coordinator keeps a goroutine for each idle line, and up to four for each method of a connection.
 
 `TestSharesKeepTheBoundOnRandomMixes` now also runs each mix with steady crawls. In its twelve seeds, the worst share over five minutes moved by 0.4 points at most.

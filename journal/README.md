@@ -273,6 +273,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 297 | [Steady crawls and lines, in place of one stream for each worker](297-steady-crawls-and-lines.md) |
 | 310 | [An independent check of connections](310-a-check-of-connections.md) |
 | 316 | [An independent check of what divided crawls left unexplained](316-a-check-of-divided-crawls.md) |
+| 314 | [An independent check of lines, steady crawls and surveys](314-a-check-of-lines-and-steady-crawls.md) |
 
 ## Bugs
 Each bug that was known at format 8 or found since has a file in [bugs](bugs). An earlier one stands at the end of the decision that it changed. "Open" there means open at the time; the [known issues](../docs/known-issues.md) are those of today.
