@@ -20,6 +20,8 @@ The tests that call `forWholeSeeds` hid three, and the documents named a fourth 
 - [2791](bugs/2791-max-slots-of-a-divided-crawl.md): a low `max_slots` is refused. A crawl that is submitted with `max_slots` now stays whole, as it did before format 14. The price is that it has only one holder's speed.
 - [2792](bugs/2792-discovered-after-a-cancel.md) and [2793](bugs/2793-parts-run-dry-in-an-outage.md) are open.
 
+Repeating the tests also found [2794](bugs/2794-a-parts-last-report-is-lost.md), a race at a cancel, which is mended.
+
 `TestNoRequestOutlastsALeaseThatLivesOnBeats` fails in 2 of 24 seeds with three parts. It then picks the root's worker, which may borrow, and a loan rests on the lender's lease. A borrower of a whole crawl fails the test in the same way, and the holder of a crawl's only part passes 40 seeds.
 
 ## The judges

@@ -1,6 +1,7 @@
 package hold
 
 import (
+	"context"
 	"errors"
 	"time"
 
@@ -16,6 +17,9 @@ import (
 
 // minCommitGap keeps a crawl that is always in a hurry from flooding the ledger.
 const minCommitGap = 20 * time.Millisecond
+
+// lastAnswerGrace is how long a part that is no longer held here waits for the answer to its last commit.
+const lastAnswerGrace = time.Second
 
 // keepCommitting makes the partition's commits, one at a time, and stops the holder after the last.
 func (h *holder) keepCommitting(p *partition.Partition) {
@@ -117,15 +121,23 @@ func (h *holder) ship(pending *partition.PendingCommit) (commit *wire.Commit, re
 		commit.Slow = h.partition.Load().IsSlow()
 		return commit
 	}
+	ctx := h.ctx
+	if a, _ := h.orders(); h.root != nil && !a.Run && pending.Ends() {
+		// The root must hear of this commit, so the news that the part is released must not cut off the answer.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithCancel(h.cfg.Session.Context())
+		defer cancel()
+		defer context.AfterFunc(h.ctx, func() { time.AfterFunc(lastAnswerGrace, cancel) })()
+	}
 	switch s := h.cfg.Shipper; {
 	case pending.OnlyReleases():
-		result, err = s.Commit(h.ctx, write(nil))
+		result, err = s.Commit(ctx, write(nil))
 	case h.fillsExtent(pending.Records()):
 		extent := pack.NewWriter(s.Names.Extent(h.id().Crawl(), 0))
 		pending.WriteExtent(extent)
-		result, err = s.ShipWith(h.ctx, extent, h.crawl, pending.Size(), write)
+		result, err = s.ShipWith(ctx, extent, h.crawl, pending.Size(), write)
 	default:
-		result, err = s.Ship(h.ctx, h.crawl, pending.Size(), write)
+		result, err = s.Ship(ctx, h.crawl, pending.Size(), write)
 	}
 	return commit, result, err
 }
