@@ -1,6 +1,6 @@
 # 2755. A file that only HTTP/1.1 serves whole is saved cut, or fails
 
-Status: fixed
+Status: mended
 
 **Found by** an independent check with real processes and Node's HTTP/2 server.
 

@@ -1,6 +1,6 @@
 # 2756. A busy worker lets a site swap four times as many answers
 
-Status: fixed
+Status: mended
 
 **Found by** an independent check, with `lab/cost/compare fast`.
 

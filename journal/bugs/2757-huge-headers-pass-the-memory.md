@@ -1,6 +1,6 @@
 # 2757. Slow responses with huge headers take a worker past its memory
 
-Status: fixed
+Status: mended
 
 **Found by** an independent check with real processes.
 

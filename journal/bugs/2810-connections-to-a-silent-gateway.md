@@ -1,6 +1,6 @@
 # 2810. A silent gateway was sent more connections than its test allows
 
-Status: fixed
+Status: mended
 
 **Found by** `.ci/run`. `TestAGatewayThatOnlyAcceptsConnectionsIsNotSentEverMore` failed in 6% to 13% of thousands of repeats since format 13, and in none of 1,500 at format 12.
 
