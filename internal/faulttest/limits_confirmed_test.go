@@ -1,12 +1,14 @@
 package faulttest
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 	"github.com/harborlight/fairshare/internal/wire/rpc/rpctest"
 	"github.com/harborlight/fairshare/internal/wire/timing"
@@ -121,6 +123,29 @@ func TestNoLimitIsConfirmedBeforeARestartThatItsWorkerRidesOut(t *testing.T) {
 			})
 			r.expectLimit(host, set())
 			<-restarted
+		})
+	})
+}
+
+// The holder hears of the limit at once, and its borrowers go on with the turns that it has lent them.
+func TestNoLimitIsConfirmedBeforeBorrowersHaveHeard(t *testing.T) {
+	t.Parallel()
+	forEachLimit(t, func(r *run, _ *dice, host string, set func() time.Duration) {
+		r.during("workers answer each other late", func() {
+			defer r.impose(condition{call: func(from, to, _ string, f *rpctest.Fault) {
+				if isWorker(from) && isWorker(to) {
+					f.ReplyDelay += 700 * ms
+				}
+			}})()
+			r.sleep(3 * second)
+			confirmed := set()
+			r.sleep(limitedRest)
+			var breach error
+			if n := r.startsAt(host, confirmed, confirmed+limitedRest); n > 2 {
+				breach = fmt.Errorf("%s got %d requests in the %v after the limit was confirmed", host, n, limitedRest)
+			}
+			knownbug.MayShow(t, "2820", breach)
+			r.expectLimit(host, confirmed+timing.BorrowerStopsAfter)
 		})
 	})
 }

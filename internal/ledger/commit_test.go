@@ -13,6 +13,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -215,6 +216,40 @@ func TestAWorkerHandsOverManyCrawlsAtOnceAndTheyAreSpread(t *testing.T) {
 			c.Errorf("they went to %v", got)
 		}
 	})
+}
+
+func TestCrawlsThatAreHandedOverAtOnceDoNotSwampTheirHeir(t *testing.T) {
+	const crawls, room = 90, 15
+	for _, gap := range []time.Duration{200 * time.Millisecond, 0} {
+		simulate(t, options{}, func(c *cluster) {
+			w := c.join("w1")
+			for range crawls {
+				c.submit("library")
+			}
+			held := must(c.ledgers[1].Watch(c.ctx, &wire.WatchRequest{Lease: w.id})).Changed
+			var steps sync.WaitGroup
+			for i, a := range held {
+				if i == 0 || gap > 0 {
+					heir := renewal("heir", i == 0)
+					heir.Lease.MaxCrawls = room * 2 / 3
+					must(c.ledgers[1].Renew(c.ctx, heir))
+					time.Sleep(gap)
+				}
+				steps.Go(func() { w.commit(ending(advance(a, 1, 1), wire.Ending_RELEASE)) })
+			}
+			steps.Wait()
+			got := len(must(c.ledgers[1].Watch(c.ctx, &wire.WatchRequest{Lease: "heir"})).Changed)
+			var breach error
+			if got > room {
+				breach = fmt.Errorf("a worker with room for %d crawls got %d", room, got)
+			}
+			if gap == 0 {
+				knownbug.MayShow(t, "2821", breach)
+			} else if got != room {
+				c.Errorf("one by one, a worker with room for %d crawls got %d", room, got)
+			}
+		})
+	}
 }
 
 func TestWatchReturnsAsSoonAsThereIsNews(t *testing.T) {

@@ -1,0 +1,14 @@
+# 2820. A host's limit is confirmed before a crawl's borrowers have heard of it
+
+Status: open
+Still wrong: For up to 1.5 s after the answer, borrowers begin requests at the old pace.
+
+**Found by** an independent check of the mend of [2800](2800-limit-confirmed-during-a-ride.md), in simulated time.
+
+**Showed as** up to 8 requests in the 2 s after a limit of one in 2 s was confirmed. The workers answered each other 0.7 s late.
+
+**Cause.** The gate takes the holder's next call for its receipt. The holder has by then recalled the turns that it lent, but their borrowers may not have heard. A borrower that hears nothing stops after `timing.BorrowerStopsAfter`. A tenant's limit waits for borrowers too.
+
+**Fix.** None yet. The receipt would have to wait until the recalled turns have ended, or their borrowers have heard.
+
+**Test.** `TestNoLimitIsConfirmedBeforeBorrowersHaveHeard` in `internal/faulttest` may show it. It also checks that the limit holds from 1.5 s after the answer.
