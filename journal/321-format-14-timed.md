@@ -38,3 +38,6 @@ The host was short of CPU during the first pair. The leader takes a tenth less, 
 
 ## Checks on a crowded machine
 One run of `.ci/run` shared its cores with other work, at a load of up to 500. Eight tests on a real clock failed in it, most of them by waiting in vain. One found too low a `discovered` after a cancel, which we did not trace. We stopped that run. Its two failures in the README's command were real: [2810](bugs/2810-connections-to-a-silent-gateway.md), and a test of splits whose premise depended on the scheduler.
+
+A later run passed in 19 min 29 s. The one after it had new recorded costs, and failed two tests with a 503 because Ceph had not confirmed a change in time. Its cores had a load of about 90. The upgrade tests then ran six clusters on that Ceph at once, where they had run three, which is the likely cause.
+They now take one release at a time again, and wait until the earlier release serves a cancelled crawl's archive. The real lane also leaves more room. That makes CI slower, and was not timed.

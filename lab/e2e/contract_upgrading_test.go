@@ -31,20 +31,18 @@ func upgradeEachRelease(t *testing.T, clause func(in *installation, old string))
 	if len(releases) == 0 {
 		releases = []string{binary}
 	}
-	for pair := range slices.Chunk(releases, 2) { // four clusters at a time
-		clauses := map[string]func(*installation){}
-		for _, old := range pair {
-			from := "from " + filepath.Base(old)
-			clauses[from+", with a folder"] = func(in *installation) { clause(in, old) }
-			clauses[from+", with a bucket"] = func(in *installation) {
+	for _, old := range releases { // One at a time, since all tests share one Ceph.
+		from := "from " + filepath.Base(old)
+		together(t, func(t *testing.T) *installation { return planWithRepeats(t, binary) }, map[string]func(*installation){
+			from + ", with a folder": func(in *installation) { clause(in, old) },
+			from + ", with a bucket": func(in *installation) {
 				store, err := url.Parse(os.Getenv("FAIRSHARE_TEST_S3"))
 				need(in.T, err == nil && store.Host != "", "Ceph, at FAIRSHARE_TEST_S3")
 				store.Host += "-" + strings.ToLower(rand.Text()) // a bucket holds one cluster
 				in.store = store.String()
 				clause(in, old)
-			}
-		}
-		together(t, func(t *testing.T) *installation { return planWithRepeats(t, binary) }, clauses)
+			},
+		})
 	}
 }
 
@@ -150,6 +148,7 @@ func everyStateCarriesOn(in *installation, old string, signal syscall.Signal) {
 	for _, v := range []*veteran{suspended, cancelled, paused} {
 		v.awaitRelease()
 	}
+	owner.poll("/v1/crawls/" + cancelled.id + "/warc") // The earlier release refuses it until the store has its last pages.
 	const keyed = `{"seeds": ["http://keyed.test/"]}`
 	first := owner.call(201, "POST", "/v1/crawls", keyed, "Idempotency-Key", "k").text("id")
 	for _, v := range all {

@@ -6,10 +6,11 @@ import (
 )
 
 // A real ledger answers 503 when its cores are taken, and many tests expect no fault. So tests on a real clock
-// leave room for each other's bursts: each counts as at least half a core, and as more than its mean.
+// leave room for each other's bursts: each counts as most of a core or more, and as twice its mean.
+// That also leaves room for Ceph, whose CPU no test's cost includes.
 const (
-	leastRealCores = 0.5
-	realHeadroom   = 1.3
+	leastRealCores = 0.75
+	realHeadroom   = 2
 )
 
 // coresFor says how many cores a test is given.
