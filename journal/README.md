@@ -265,6 +265,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 271 | [The model of a divided crawl, with garbage and redirects](271-the-model-with-garbage-and-redirects.md) |
 | 272 | [A part for every two workers, and a split when shedding is not enough](272-how-many-parts-and-when-to-split.md) |
 | 321 | [Format 14 on an idle machine](321-format-14-timed.md) |
+| 370 | [Where the time goes](370-where-the-time-goes.md) |
 | 275 | [A backlog keeps claims](275-a-backlog-keeps-claims.md) |
 | 293 | [A record of the links and embeds that scripts add](293-what-else-scripts-add.md) |
 | 281 | [Changes are worked out when they are asked for](281-changes-are-never-stored.md) |

@@ -136,10 +136,14 @@ start() {
 }
 
 # meter prints, every five seconds, lines of: Unix time, program, CPU ticks so far, most resident pages.
+# Words in capitals stand for the whole machine. Its cores are BUSY (partly in the KERNEL, and with INTERRUPTS, which are mostly the network's),
+# STOLEN by its host, idle while a program waits for the DISK, or IDLE. SHORT is the time in which some program waited for a core.
 meter() {
 	while :; do
-		{ head -1 /proc/stat && cat /proc/[0-9]*/stat || true; } 2>/dev/null | awk -v now="$EPOCHSECONDS" '
-			$1 == "cpu" {print now, "machine", $2 + $3 + $4 + $7 + $8, 0; print now, "stolen", $9, 0; next}
+		{ head -qn1 /proc/stat /proc/pressure/cpu || true; cat /proc/[0-9]*/stat || true; } 2>/dev/null | awk -v now="$EPOCHSECONDS" '
+			function put(what, ticks) {printf "%s %s %d 0\n", now, what, ticks}
+			$1 == "cpu" {put("BUSY", $2 + $3 + $4 + $7 + $8); put("KERNEL", $4); put("INTERRUPTS", $7 + $8); put("STOLEN", $9); put("DISK", $6); put("IDLE", $5); next}
+			$1 == "some" {put("SHORT", substr($5, 7) / 10000); next}
 			NF == 52 && $24 > 2000 {p = substr($2, 2, length($2) - 2); ticks[p] += $14 + $15; if ($24 > most[p]) most[p] = $24}
 			END {for (p in ticks) print now, p, ticks[p], most[p]}'
 		sleep 5

@@ -54,7 +54,7 @@ func (a *auditor) measure() *Report {
 			r.Totals.Collected++
 		}
 	}
-	r.Slowest = a.slowestStarts()
+	r.Slowest, r.Phases = a.slowestStarts(), a.measurePhases()
 	a.measureCost(r)
 	r.Frontier = a.measureFrontier()
 	return r

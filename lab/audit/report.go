@@ -25,6 +25,7 @@ type Report struct {
 	BurstStart float64           `json:"slowest_start_in_warmup,omitempty"` // what Judge.AllStart is about
 	Groups     map[string]*Waits `json:"groups"`
 	Slowest    Slowest           `json:"slowest_starts"`
+	Phases     Phases            `json:"phases"`
 	Cold       Sample            `json:"stretch_in_warmup"`
 	// Uncovered counts the crawls that have no stretch because their share was below their demand.
 	Uncovered int `json:"uncovered"`
@@ -177,7 +178,7 @@ func (s Sample) Mean() (mean float64) {
 // MarshalJSON writes a summary, with "inf" for infinity.
 func (s Sample) MarshalJSON() ([]byte, error) {
 	summary := map[string]any{"count": len(s)}
-	for name, q := range map[string]float64{"p50": 0.5, "p99": 0.99, "max": 1} {
+	for name, q := range map[string]float64{"p50": 0.5, "p90": 0.9, "p99": 0.99, "max": 1} {
 		if value := s.Quantile(q); math.IsInf(value, 1) {
 			summary[name] = "inf"
 		} else if len(s) > 0 {
@@ -209,7 +210,7 @@ func (p *printer) row(label, format string, args ...any) {
 
 func (p *printer) sample(label string, s Sample, show func(float64) string) {
 	if len(s) > 0 {
-		p.row(label, "p50 %-9s p99 %-9s max %-9s of %d", show(s.Quantile(0.5)), show(s.Quantile(0.99)), show(s.Quantile(1)), len(s))
+		p.row(label, "p50 %-9s p90 %-9s p99 %-9s max %-9s of %d", show(s.Quantile(0.5)), show(s.Quantile(0.9)), show(s.Quantile(0.99)), show(s.Quantile(1)), len(s))
 	}
 }
 
@@ -301,6 +302,7 @@ func (r *Report) printWaits(p *printer) {
 	if r.Uncovered > 0 {
 		p.row("  left out", "%d crawls whose share was below their demand", r.Uncovered)
 	}
+	r.Phases.print(p)
 	if len(r.Faults) == 1 {
 		p.sample("  after the fault", r.Faults[0].Stretch, showRatio)
 	}
