@@ -97,6 +97,8 @@ type Config struct {
 // while Run runs. Calls that take a context are linearizable, and fail within seconds if there
 // is no quorum. The others answer at once with what this coordinator knows.
 type Ledger struct {
+	SeedLists SeedLists
+
 	log    *slog.Logger
 	cipher Cipher
 	mirror *kv.Mirror[*rules.State]
@@ -150,6 +152,7 @@ func New(config Config) *Ledger {
 		beats:         jury.NewMemory(time.Now()),
 		juror:         config.Juror,
 	}
+	l.SeedLists = SeedLists{l}
 	l.SetLoads(nil)
 	return l
 }

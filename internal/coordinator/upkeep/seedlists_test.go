@@ -22,7 +22,7 @@ func TestSeedListsAreDeletedOnceNothingNeedsThem(t *testing.T) {
 			return id
 		}
 		upload := func(life time.Duration) string {
-			id := store(must(w.ledger.BeginSeedList(w.ctx, ledger.OwnWork, "t", time.Now().Add(time.Minute))))
+			id := store(must(w.ledger.SeedLists.Begin(w.ctx, ledger.OwnWork, "t", time.Now().Add(time.Minute))))
 			if life > 0 {
 				record := &wire.SeedListRecord{Tenant: "t", Expires: time.Now().Add(life).UnixNano(), Seeds: 1, First: "http://a.test/"}
 				check(w.ledger.Update(w.ctx, ledger.OwnWork, func(s *rules.State, tx *rules.Tx) error { return s.SeedLists.Complete(tx, id, record) }))

@@ -74,7 +74,7 @@ func (s *Service) createSeedList(ctx context.Context, caller httpapi.Caller, in 
 	list, err := s.CreateSeedList(ctx, caller, in.Format.Mark(io.TeeReader(&in.Upload, digest)))
 	if errors.Is(err, ledger.ErrRefused) && caller.Key != "" { // The first try may have taken the room.
 		_, _ = io.Copy(digest, &in.Upload) // A text that breaks off has another digest.
-		if id, record := s.cfg.Ledger.SeedListOfKey(caller.Tenant, caller.Key+string(digest.Sum(nil))); record != nil {
+		if id, record := s.cfg.Ledger.SeedLists.OfKey(caller.Tenant, caller.Key+string(digest.Sum(nil))); record != nil {
 			return httpapi.ReplyWith(describeSeedList(id, record), nil)
 		}
 	}
@@ -84,7 +84,7 @@ func (s *Service) createSeedList(ctx context.Context, caller httpapi.Caller, in 
 	caller.Call.GoOnUnattended() // A client that has gone will ask again.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), httpapi.CallTimeout)
 	defer cancel()
-	id, record, err := s.cfg.Ledger.FirstSeedList(ctx, caller.Call, caller.Tenant, list.ID, caller.Key+string(digest.Sum(nil)))
+	id, record, err := s.cfg.Ledger.SeedLists.First(ctx, caller.Call, caller.Tenant, list.ID, caller.Key+string(digest.Sum(nil)))
 	if err == nil && record.GetExpires() == 0 {
 		err = fmt.Errorf("%w: this Idempotency-Key made a list that has since been deleted; use a new key for a new one", ledger.ErrNoSeedList)
 	}
@@ -106,11 +106,11 @@ func (s *Service) storeSeeds(ctx context.Context, call *ledger.Call, tenant stri
 func (s *Service) storeSeedsOf(ctx context.Context, call *ledger.Call, tenant, user string, text io.Reader, life time.Duration) (api.SeedList, error) {
 	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
 	defer cancel()
-	id, err := s.cfg.Ledger.BeginSeedList(ctx, call, tenant, time.Now().Add(uploadTimeout))
+	id, err := s.cfg.Ledger.SeedLists.Begin(ctx, call, tenant, time.Now().Add(uploadTimeout))
 	if err != nil {
 		return api.SeedList{}, err
 	}
-	room := &boundedStore{Store: s.cfg.Store, check: func(bytes int64) error { return s.cfg.Ledger.CheckSeedList(id, tenant, bytes) }}
+	room := &boundedStore{Store: s.cfg.Store, check: func(bytes int64) error { return s.cfg.Ledger.SeedLists.Check(id, tenant, bytes) }}
 	stored, err := seedlist.Write(ctx, room, id, text, httpapi.CallTimeout, s.cfg.Poller)
 	record := &wire.SeedListRecord{
 		Tenant: tenant, CreatedBy: user, Expires: time.Now().Add(life).UnixNano(), Seeds: stored.Seeds, Bytes: stored.Bytes, First: stored.First, Distinct: stored.Distinct,
@@ -314,7 +314,7 @@ func (s *Service) AddSeeds(ctx context.Context, caller httpapi.Caller, id string
 			return api.Crawl{}, err
 		}
 	}
-	c, err = s.cfg.Ledger.AddSeeds(ctx, caller.Call, id, caller.Key, list, reach)
+	c, err = s.cfg.Ledger.SeedLists.AddSeeds(ctx, caller.Call, id, caller.Key, list, reach)
 	if errors.Is(err, ledger.ErrNoCrawl) { // It has ended during the upload, and has left the ledger.
 		if _, ended := s.unended(ctx, caller, id); ended != nil {
 			err = ended
