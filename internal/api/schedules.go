@@ -68,6 +68,7 @@ type CrawlWas struct {
 type Schedule struct {
 	ID           string     `json:"id"`
 	Tenant       string     `json:"tenant"`
+	Site         string     `json:"site,omitzero" doc:"The id of the site for which it was made, or the word pages if single pages share it. It can only be paused, resumed and run."`
 	Cron         string     `json:"cron"`
 	Timezone     string     `json:"timezone"`
 	Crawl        crawl.Spec `json:"crawl" doc:"What the next run will be, within the tenant's present limits."`

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"net/url"
 	"strings"
 	"time"
@@ -14,6 +13,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/api/client"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/calendar"
 )
 
 const (
@@ -90,12 +90,8 @@ func sitesOf(seeds []string) (sites []string, _ error) {
 }
 
 func cronEvery(every time.Duration) (string, error) {
-	switch {
-	case every <= 0 || every%time.Minute != 0:
-	case every < time.Hour && time.Hour%every == 0:
-		return fmt.Sprintf("*/%d * * * *", every/time.Minute), nil
-	case every%time.Hour == 0 && 24*time.Hour%every == 0:
-		return fmt.Sprintf("0 */%d * * *", every/time.Hour), nil
+	if line, ok := calendar.LineEvery(every); ok {
+		return line, nil
 	}
 	return "", usageError("--every takes minutes that divide an hour, or hours that divide a day; for other times, use 'schedule create --cron LINE --only-new'")
 }

@@ -126,6 +126,7 @@ func (term *Term) Run(ctx context.Context) error {
 		return term.whenever(ctx, func(s *rules.State) <-chan struct{} { return s.Queue.RoomChanged() }, term.startQueued)
 	})
 	loops.Go(func() error { return term.makeRuns(ctx) })
+	loops.Go(func() error { return term.dropLeftoverSites(ctx) })
 	return loops.Wait()
 }
 

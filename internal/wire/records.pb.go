@@ -2075,17 +2075,21 @@ func (x *RetiredCrawl) GetKept() *KeptCrawl {
 
 // ScheduleRecord is what a user asked for.
 type ScheduleRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Cron          string                 `protobuf:"bytes,2,opt,name=cron,proto3" json:"cron,omitempty"`
-	Timezone      string                 `protobuf:"bytes,3,opt,name=timezone,proto3" json:"timezone,omitempty"`
-	Spec          []byte                 `protobuf:"bytes,4,opt,name=spec,proto3" json:"spec,omitempty"`                         // crawl.Spec as JSON, with its seeds
-	SeedList      string                 `protobuf:"bytes,5,opt,name=seed_list,json=seedList,proto3" json:"seed_list,omitempty"` // that has them, if there is one
-	Dedup         bool                   `protobuf:"varint,6,opt,name=dedup,proto3" json:"dedup,omitempty"`
-	Created       int64                  `protobuf:"varint,7,opt,name=created,proto3" json:"created,omitempty"`
-	Paused        bool                   `protobuf:"varint,20,opt,name=paused,proto3" json:"paused,omitempty"`
-	KeepDays      float64                `protobuf:"fixed64,21,opt,name=keep_days,json=keepDays,proto3" json:"keep_days,omitempty"`  // zero: for ever
-	CreatedBy     string                 `protobuf:"bytes,60,opt,name=created_by,json=createdBy,proto3" json:"created_by,omitempty"` // as in CrawlRecord
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Tenant    string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Cron      string                 `protobuf:"bytes,2,opt,name=cron,proto3" json:"cron,omitempty"`
+	Timezone  string                 `protobuf:"bytes,3,opt,name=timezone,proto3" json:"timezone,omitempty"`
+	Spec      []byte                 `protobuf:"bytes,4,opt,name=spec,proto3" json:"spec,omitempty"`                         // crawl.Spec as JSON, with its seeds
+	SeedList  string                 `protobuf:"bytes,5,opt,name=seed_list,json=seedList,proto3" json:"seed_list,omitempty"` // that has them, if there is one
+	Dedup     bool                   `protobuf:"varint,6,opt,name=dedup,proto3" json:"dedup,omitempty"`
+	Created   int64                  `protobuf:"varint,7,opt,name=created,proto3" json:"created,omitempty"`
+	Paused    bool                   `protobuf:"varint,20,opt,name=paused,proto3" json:"paused,omitempty"`
+	KeepDays  float64                `protobuf:"fixed64,21,opt,name=keep_days,json=keepDays,proto3" json:"keep_days,omitempty"`  // zero: for ever
+	CreatedBy string                 `protobuf:"bytes,60,opt,name=created_by,json=createdBy,proto3" json:"created_by,omitempty"` // as in CrawlRecord
+	// A schedule that has a site has no spec. See rules/sites.go.
+	Site          *SiteRecord `protobuf:"bytes,345,opt,name=site,proto3" json:"site,omitempty"`
+	Shared        string      `protobuf:"bytes,346,opt,name=shared,proto3" json:"shared,omitempty"`                              // the schedule whose runs fetch this site too, if any
+	JoinedAfter   string      `protobuf:"bytes,347,opt,name=joined_after,json=joinedAfter,proto3" json:"joined_after,omitempty"` // the last run that that one had made before then
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2190,6 +2194,221 @@ func (x *ScheduleRecord) GetCreatedBy() string {
 	return ""
 }
 
+func (x *ScheduleRecord) GetSite() *SiteRecord {
+	if x != nil {
+		return x.Site
+	}
+	return nil
+}
+
+func (x *ScheduleRecord) GetShared() string {
+	if x != nil {
+		return x.Shared
+	}
+	return ""
+}
+
+func (x *ScheduleRecord) GetJoinedAfter() string {
+	if x != nil {
+		return x.JoinedAfter
+	}
+	return ""
+}
+
+// SiteRecord is a site of a collection. See package crawl/site.
+type SiteRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Collection    string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"` // its id
+	Url           string                 `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`               // empty in a schedule that single pages share
+	Metadata      []byte                 `protobuf:"bytes,3,opt,name=metadata,proto3" json:"metadata,omitempty"`     // crawl.Metadata as JSON
+	Settings      []byte                 `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`     // those of a crawl.Spec that differ from the defaults, as JSON
+	Every         string                 `protobuf:"bytes,5,opt,name=every,proto3" json:"every,omitempty"`
+	Unlisted      bool                   `protobuf:"varint,6,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
+	Paused        bool                   `protobuf:"varint,7,opt,name=paused,proto3" json:"paused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SiteRecord) Reset() {
+	*x = SiteRecord{}
+	mi := &file_records_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteRecord) ProtoMessage() {}
+
+func (x *SiteRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteRecord.ProtoReflect.Descriptor instead.
+func (*SiteRecord) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *SiteRecord) GetCollection() string {
+	if x != nil {
+		return x.Collection
+	}
+	return ""
+}
+
+func (x *SiteRecord) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *SiteRecord) GetMetadata() []byte {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
+func (x *SiteRecord) GetSettings() []byte {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *SiteRecord) GetEvery() string {
+	if x != nil {
+		return x.Every
+	}
+	return ""
+}
+
+func (x *SiteRecord) GetUnlisted() bool {
+	if x != nil {
+		return x.Unlisted
+	}
+	return false
+}
+
+func (x *SiteRecord) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
+}
+
+// RunResult is what a site shows of one of its crawls.
+type RunResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Crawl         string                 `protobuf:"bytes,1,opt,name=crawl,proto3" json:"crawl,omitempty"`
+	State         string                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	Finished      int64                  `protobuf:"varint,3,opt,name=finished,proto3" json:"finished,omitempty"`
+	Pages         int64                  `protobuf:"varint,4,opt,name=pages,proto3" json:"pages,omitempty"`
+	Bytes         int64                  `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Warnings      []string               `protobuf:"bytes,6,rep,name=warnings,proto3" json:"warnings,omitempty"` // their codes
+	SeedSaved     bool                   `protobuf:"varint,7,opt,name=seed_saved,json=seedSaved,proto3" json:"seed_saved,omitempty"`
+	Shared        bool                   `protobuf:"varint,8,opt,name=shared,proto3" json:"shared,omitempty"` // with other single pages
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RunResult) Reset() {
+	*x = RunResult{}
+	mi := &file_records_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunResult) ProtoMessage() {}
+
+func (x *RunResult) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunResult.ProtoReflect.Descriptor instead.
+func (*RunResult) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *RunResult) GetCrawl() string {
+	if x != nil {
+		return x.Crawl
+	}
+	return ""
+}
+
+func (x *RunResult) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *RunResult) GetFinished() int64 {
+	if x != nil {
+		return x.Finished
+	}
+	return 0
+}
+
+func (x *RunResult) GetPages() int64 {
+	if x != nil {
+		return x.Pages
+	}
+	return 0
+}
+
+func (x *RunResult) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *RunResult) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
+func (x *RunResult) GetSeedSaved() bool {
+	if x != nil {
+		return x.SeedSaved
+	}
+	return false
+}
+
+func (x *RunResult) GetShared() bool {
+	if x != nil {
+		return x.Shared
+	}
+	return false
+}
+
 // ScheduleRuns is how far a schedule has got. It is apart from the record, which may be large.
 type ScheduleRuns struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2201,16 +2420,19 @@ type ScheduleRuns struct {
 	Name      string                 `protobuf:"bytes,20,opt,name=name,proto3" json:"name,omitempty"`                            // the id that the run which is due will have
 	NamedIn   int64                  `protobuf:"varint,21,opt,name=named_in,json=namedIn,proto3" json:"named_in,omitempty"`      // the epoch in which that was chosen
 	// The latest run that was due:
-	LastDue       int64  `protobuf:"varint,5,opt,name=last_due,json=lastDue,proto3" json:"last_due,omitempty"`
-	Outcome       string `protobuf:"bytes,6,opt,name=outcome,proto3" json:"outcome,omitempty"`
-	Detail        string `protobuf:"bytes,7,opt,name=detail,proto3" json:"detail,omitempty"`
+	LastDue int64  `protobuf:"varint,5,opt,name=last_due,json=lastDue,proto3" json:"last_due,omitempty"`
+	Outcome string `protobuf:"bytes,6,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	Detail  string `protobuf:"bytes,7,opt,name=detail,proto3" json:"detail,omitempty"`
+	// Only for a site:
+	Ended         *RunResult `protobuf:"bytes,345,opt,name=ended,proto3" json:"ended,omitempty"` // the latest run that has ended
+	Good          *RunResult `protobuf:"bytes,346,opt,name=good,proto3" json:"good,omitempty"`   // the latest before it that saved a seed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScheduleRuns) Reset() {
 	*x = ScheduleRuns{}
-	mi := &file_records_proto_msgTypes[27]
+	mi := &file_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2444,7 @@ func (x *ScheduleRuns) String() string {
 func (*ScheduleRuns) ProtoMessage() {}
 
 func (x *ScheduleRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[27]
+	mi := &file_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2457,7 @@ func (x *ScheduleRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleRuns.ProtoReflect.Descriptor instead.
 func (*ScheduleRuns) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{27}
+	return file_records_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ScheduleRuns) GetDue() int64 {
@@ -2308,6 +2530,20 @@ func (x *ScheduleRuns) GetDetail() string {
 	return ""
 }
 
+func (x *ScheduleRuns) GetEnded() *RunResult {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
+func (x *ScheduleRuns) GetGood() *RunResult {
+	if x != nil {
+		return x.Good
+	}
+	return nil
+}
+
 // Webhooks are all that one tenant has.
 type Webhooks struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2318,7 +2554,7 @@ type Webhooks struct {
 
 func (x *Webhooks) Reset() {
 	*x = Webhooks{}
-	mi := &file_records_proto_msgTypes[28]
+	mi := &file_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2330,7 +2566,7 @@ func (x *Webhooks) String() string {
 func (*Webhooks) ProtoMessage() {}
 
 func (x *Webhooks) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[28]
+	mi := &file_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2343,7 +2579,7 @@ func (x *Webhooks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Webhooks.ProtoReflect.Descriptor instead.
 func (*Webhooks) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{28}
+	return file_records_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Webhooks) GetWebhooks() []*Webhook {
@@ -2367,7 +2603,7 @@ type Webhook struct {
 
 func (x *Webhook) Reset() {
 	*x = Webhook{}
-	mi := &file_records_proto_msgTypes[29]
+	mi := &file_records_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2379,7 +2615,7 @@ func (x *Webhook) String() string {
 func (*Webhook) ProtoMessage() {}
 
 func (x *Webhook) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[29]
+	mi := &file_records_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2392,7 +2628,7 @@ func (x *Webhook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Webhook.ProtoReflect.Descriptor instead.
 func (*Webhook) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{29}
+	return file_records_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Webhook) GetId() string {
@@ -2448,7 +2684,7 @@ type WebhookStatus struct {
 
 func (x *WebhookStatus) Reset() {
 	*x = WebhookStatus{}
-	mi := &file_records_proto_msgTypes[30]
+	mi := &file_records_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2460,7 +2696,7 @@ func (x *WebhookStatus) String() string {
 func (*WebhookStatus) ProtoMessage() {}
 
 func (x *WebhookStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[30]
+	mi := &file_records_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2473,7 +2709,7 @@ func (x *WebhookStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WebhookStatus.ProtoReflect.Descriptor instead.
 func (*WebhookStatus) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{30}
+	return file_records_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WebhookStatus) GetError() string {
@@ -2511,7 +2747,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_records_proto_msgTypes[31]
+	mi := &file_records_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2523,7 +2759,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[31]
+	mi := &file_records_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2536,7 +2772,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{31}
+	return file_records_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Event) GetWaiting() []string {
@@ -2628,7 +2864,7 @@ type EventBatch struct {
 
 func (x *EventBatch) Reset() {
 	*x = EventBatch{}
-	mi := &file_records_proto_msgTypes[32]
+	mi := &file_records_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2640,7 +2876,7 @@ func (x *EventBatch) String() string {
 func (*EventBatch) ProtoMessage() {}
 
 func (x *EventBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[32]
+	mi := &file_records_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2653,7 +2889,7 @@ func (x *EventBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventBatch.ProtoReflect.Descriptor instead.
 func (*EventBatch) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{32}
+	return file_records_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *EventBatch) GetTenant() string {
@@ -2686,7 +2922,7 @@ type Events struct {
 
 func (x *Events) Reset() {
 	*x = Events{}
-	mi := &file_records_proto_msgTypes[33]
+	mi := &file_records_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2698,7 +2934,7 @@ func (x *Events) String() string {
 func (*Events) ProtoMessage() {}
 
 func (x *Events) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[33]
+	mi := &file_records_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2711,7 +2947,7 @@ func (x *Events) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Events.ProtoReflect.Descriptor instead.
 func (*Events) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{33}
+	return file_records_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Events) GetEvents() []*Event {
@@ -2925,7 +3161,7 @@ const file_records_proto_rawDesc = "" +
 	"\x05seeds\x18\x02 \x03(\tR\x05seeds\x12#\n" +
 	"\x04head\x18\x03 \x01(\v2\x0f.fairshare.HeadR\x04head\x12+\n" +
 	"\x05files\x18\x04 \x03(\v2\x15.fairshare.SealedFileR\x05files\x12(\n" +
-	"\x04kept\x18\x05 \x01(\v2\x14.fairshare.KeptCrawlR\x04kept\"\x8d\x02\n" +
+	"\x04kept\x18\x05 \x01(\v2\x14.fairshare.KeptCrawlR\x04kept\"\xf6\x02\n" +
 	"\x0eScheduleRecord\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04cron\x18\x02 \x01(\tR\x04cron\x12\x1a\n" +
@@ -2937,7 +3173,31 @@ const file_records_proto_rawDesc = "" +
 	"\x06paused\x18\x14 \x01(\bR\x06paused\x12\x1b\n" +
 	"\tkeep_days\x18\x15 \x01(\x01R\bkeepDays\x12\x1d\n" +
 	"\n" +
-	"created_by\x18< \x01(\tR\tcreatedBy\"\xfb\x01\n" +
+	"created_by\x18< \x01(\tR\tcreatedBy\x12*\n" +
+	"\x04site\x18\xd9\x02 \x01(\v2\x15.fairshare.SiteRecordR\x04site\x12\x17\n" +
+	"\x06shared\x18\xda\x02 \x01(\tR\x06shared\x12\"\n" +
+	"\fjoined_after\x18\xdb\x02 \x01(\tR\vjoinedAfter\"\xc0\x01\n" +
+	"\n" +
+	"SiteRecord\x12\x1e\n" +
+	"\n" +
+	"collection\x18\x01 \x01(\tR\n" +
+	"collection\x12\x10\n" +
+	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1a\n" +
+	"\bmetadata\x18\x03 \x01(\fR\bmetadata\x12\x1a\n" +
+	"\bsettings\x18\x04 \x01(\fR\bsettings\x12\x14\n" +
+	"\x05every\x18\x05 \x01(\tR\x05every\x12\x1a\n" +
+	"\bunlisted\x18\x06 \x01(\bR\bunlisted\x12\x16\n" +
+	"\x06paused\x18\a \x01(\bR\x06paused\"\xd2\x01\n" +
+	"\tRunResult\x12\x14\n" +
+	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x14\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\x12\x1a\n" +
+	"\bfinished\x18\x03 \x01(\x03R\bfinished\x12\x14\n" +
+	"\x05pages\x18\x04 \x01(\x03R\x05pages\x12\x14\n" +
+	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\x12\x1a\n" +
+	"\bwarnings\x18\x06 \x03(\tR\bwarnings\x12\x1d\n" +
+	"\n" +
+	"seed_saved\x18\a \x01(\bR\tseedSaved\x12\x16\n" +
+	"\x06shared\x18\b \x01(\bR\x06shared\"\xd3\x02\n" +
 	"\fScheduleRuns\x12\x10\n" +
 	"\x03due\x18\x01 \x01(\x03R\x03due\x12\x14\n" +
 	"\x05retry\x18\x02 \x01(\x03R\x05retry\x12\x14\n" +
@@ -2949,7 +3209,9 @@ const file_records_proto_rawDesc = "" +
 	"\bnamed_in\x18\x15 \x01(\x03R\anamedIn\x12\x19\n" +
 	"\blast_due\x18\x05 \x01(\x03R\alastDue\x12\x18\n" +
 	"\aoutcome\x18\x06 \x01(\tR\aoutcome\x12\x16\n" +
-	"\x06detail\x18\a \x01(\tR\x06detail\":\n" +
+	"\x06detail\x18\a \x01(\tR\x06detail\x12+\n" +
+	"\x05ended\x18\xd9\x02 \x01(\v2\x14.fairshare.RunResultR\x05ended\x12)\n" +
+	"\x04good\x18\xda\x02 \x01(\v2\x14.fairshare.RunResultR\x04good\":\n" +
 	"\bWebhooks\x12.\n" +
 	"\bwebhooks\x18\x01 \x03(\v2\x12.fairshare.WebhookR\bwebhooks\"\x87\x01\n" +
 	"\aWebhook\x12\x0e\n" +
@@ -2997,7 +3259,7 @@ func file_records_proto_rawDescGZIP() []byte {
 	return file_records_proto_rawDescData
 }
 
-var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_records_proto_goTypes = []any{
 	(*CrawlRecord)(nil),    // 0: fairshare.CrawlRecord
 	(*Suspicion)(nil),      // 1: fairshare.Suspicion
@@ -3026,48 +3288,53 @@ var file_records_proto_goTypes = []any{
 	(*Deletion)(nil),       // 24: fairshare.Deletion
 	(*RetiredCrawl)(nil),   // 25: fairshare.RetiredCrawl
 	(*ScheduleRecord)(nil), // 26: fairshare.ScheduleRecord
-	(*ScheduleRuns)(nil),   // 27: fairshare.ScheduleRuns
-	(*Webhooks)(nil),       // 28: fairshare.Webhooks
-	(*Webhook)(nil),        // 29: fairshare.Webhook
-	(*WebhookStatus)(nil),  // 30: fairshare.WebhookStatus
-	(*Event)(nil),          // 31: fairshare.Event
-	(*EventBatch)(nil),     // 32: fairshare.EventBatch
-	(*Events)(nil),         // 33: fairshare.Events
-	nil,                    // 34: fairshare.HostNote.RefusalsEntry
-	nil,                    // 35: fairshare.HostNote.ReadersEntry
-	(*SeedListRef)(nil),    // 36: fairshare.SeedListRef
-	(*Lease)(nil),          // 37: fairshare.Lease
-	(*RobotsRules)(nil),    // 38: fairshare.RobotsRules
-	(*Member)(nil),         // 39: fairshare.Member
-	(*Head)(nil),           // 40: fairshare.Head
-	(*SealedFile)(nil),     // 41: fairshare.SealedFile
-	(*Ref)(nil),            // 42: fairshare.Ref
+	(*SiteRecord)(nil),     // 27: fairshare.SiteRecord
+	(*RunResult)(nil),      // 28: fairshare.RunResult
+	(*ScheduleRuns)(nil),   // 29: fairshare.ScheduleRuns
+	(*Webhooks)(nil),       // 30: fairshare.Webhooks
+	(*Webhook)(nil),        // 31: fairshare.Webhook
+	(*WebhookStatus)(nil),  // 32: fairshare.WebhookStatus
+	(*Event)(nil),          // 33: fairshare.Event
+	(*EventBatch)(nil),     // 34: fairshare.EventBatch
+	(*Events)(nil),         // 35: fairshare.Events
+	nil,                    // 36: fairshare.HostNote.RefusalsEntry
+	nil,                    // 37: fairshare.HostNote.ReadersEntry
+	(*SeedListRef)(nil),    // 38: fairshare.SeedListRef
+	(*Lease)(nil),          // 39: fairshare.Lease
+	(*RobotsRules)(nil),    // 40: fairshare.RobotsRules
+	(*Member)(nil),         // 41: fairshare.Member
+	(*Head)(nil),           // 42: fairshare.Head
+	(*SealedFile)(nil),     // 43: fairshare.SealedFile
+	(*Ref)(nil),            // 44: fairshare.Ref
 }
 var file_records_proto_depIdxs = []int32{
 	1,  // 0: fairshare.CrawlRecord.suspicion:type_name -> fairshare.Suspicion
-	36, // 1: fairshare.CrawlRecord.lists:type_name -> fairshare.SeedListRef
+	38, // 1: fairshare.CrawlRecord.lists:type_name -> fairshare.SeedListRef
 	7,  // 2: fairshare.TenantRecord.limits:type_name -> fairshare.TenantLimits
-	37, // 3: fairshare.LeaseRecord.lease:type_name -> fairshare.Lease
+	39, // 3: fairshare.LeaseRecord.lease:type_name -> fairshare.Lease
 	13, // 4: fairshare.LedgerChanges.changes:type_name -> fairshare.LedgerChange
 	17, // 5: fairshare.HostNote.width:type_name -> fairshare.HostWidth
-	34, // 6: fairshare.HostNote.refusals:type_name -> fairshare.HostNote.RefusalsEntry
-	35, // 7: fairshare.HostNote.readers:type_name -> fairshare.HostNote.ReadersEntry
+	36, // 6: fairshare.HostNote.refusals:type_name -> fairshare.HostNote.RefusalsEntry
+	37, // 7: fairshare.HostNote.readers:type_name -> fairshare.HostNote.ReadersEntry
 	18, // 8: fairshare.HostWidth.embedders:type_name -> fairshare.Embedder
-	38, // 9: fairshare.HostWidth.robots:type_name -> fairshare.RobotsRules
-	39, // 10: fairshare.KeptCrawl.member:type_name -> fairshare.Member
+	40, // 9: fairshare.HostWidth.robots:type_name -> fairshare.RobotsRules
+	41, // 10: fairshare.KeptCrawl.member:type_name -> fairshare.Member
 	0,  // 11: fairshare.RetiredCrawl.record:type_name -> fairshare.CrawlRecord
-	40, // 12: fairshare.RetiredCrawl.head:type_name -> fairshare.Head
-	41, // 13: fairshare.RetiredCrawl.files:type_name -> fairshare.SealedFile
+	42, // 12: fairshare.RetiredCrawl.head:type_name -> fairshare.Head
+	43, // 13: fairshare.RetiredCrawl.files:type_name -> fairshare.SealedFile
 	21, // 14: fairshare.RetiredCrawl.kept:type_name -> fairshare.KeptCrawl
-	29, // 15: fairshare.Webhooks.webhooks:type_name -> fairshare.Webhook
-	42, // 16: fairshare.EventBatch.ref:type_name -> fairshare.Ref
-	42, // 17: fairshare.EventBatch.twin:type_name -> fairshare.Ref
-	31, // 18: fairshare.Events.events:type_name -> fairshare.Event
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	27, // 15: fairshare.ScheduleRecord.site:type_name -> fairshare.SiteRecord
+	28, // 16: fairshare.ScheduleRuns.ended:type_name -> fairshare.RunResult
+	28, // 17: fairshare.ScheduleRuns.good:type_name -> fairshare.RunResult
+	31, // 18: fairshare.Webhooks.webhooks:type_name -> fairshare.Webhook
+	44, // 19: fairshare.EventBatch.ref:type_name -> fairshare.Ref
+	44, // 20: fairshare.EventBatch.twin:type_name -> fairshare.Ref
+	33, // 21: fairshare.Events.events:type_name -> fairshare.Event
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }
@@ -3085,7 +3352,7 @@ func file_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_records_proto_rawDesc), len(file_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

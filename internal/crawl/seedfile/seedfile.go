@@ -70,7 +70,7 @@ func (r *Reader) RefusePasswords() { r.refusesPasswords = true }
 // Seeds yields the seeds as crawl.SpellSeed spells them. It ends at the first error, which is a *LineError.
 func (r *Reader) Seeds() iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
-		text, start, err := decode(r.text, r.room*MaxBytes)
+		text, start, err := decode(r.text, r.room*MaxBytes, errTooLarge)
 		if err == nil {
 			r.layout, err = layoutOf(start, r.format)
 		}

@@ -28,7 +28,7 @@ var otherFormats = []struct {
 }
 
 // decode returns the text in UTF-8 with a line feed after each line, and a copy of its first lines.
-func decode(raw io.Reader, maxBytes int) (text io.Reader, start string, err error) {
+func decode(raw io.Reader, maxBytes int, tooLarge error) (text io.Reader, start string, err error) {
 	packed := bufio.NewReader(raw)
 	text = packed
 	if magic, _ := packed.Peek(2); string(magic) == "\x1f\x8b" { // The next read repeats any error that matters.
@@ -36,7 +36,7 @@ func decode(raw io.Reader, maxBytes int) (text io.Reader, start string, err erro
 			return nil, "", err
 		}
 	}
-	text = &boundedReader{text: text, left: maxBytes, excess: errTooLarge}
+	text = &boundedReader{text: text, left: maxBytes, excess: tooLarge}
 	text = &lineFeeds{text: transform.NewReader(text, unicode.BOMOverride(transform.Nop))}
 	buffered := bufio.NewReaderSize(text, maxRowBytes)
 	first, err := buffered.Peek(maxRowBytes)

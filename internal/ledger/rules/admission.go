@@ -168,6 +168,11 @@ type Admission struct {
 	schedules interface {
 		schedule(t *Tx, id string) Schedule
 		stageOf(schedule Schedule, now time.Time) runStage
+		Delete(t *Tx, id string)
+	}
+	sites interface {
+		complete(schedule Schedule) Schedule
+		isLeftover(schedule Schedule) bool
 	}
 	seedLists interface {
 		attach(t *Tx, record *wire.CrawlRecord, id string, first int64) (*wire.SeedListRecord, error)
@@ -201,7 +206,7 @@ func (s *State) Admit(t *Tx, admit func(*Admission)) {
 
 		config: s.config, backup: s.Backup, footprints: s.footprints, keys: s.keys, requests: s.Requests, accounts: s.Accounts,
 		catalog: s.Catalog, collections: s.Collections, crawls: s.Crawls, queue: s.Queue, schedules: s.Schedules,
-		seedLists: s.SeedLists, storage: s.Storage, webhooks: s.Webhooks, workers: s.Workers,
+		seedLists: s.SeedLists, sites: s.Sites, storage: s.Storage, webhooks: s.Webhooks, workers: s.Workers,
 	}
 	a.dryRun = func(decide func(*Admission) error) error {
 		_, err := s.Decide(t.env, func(s *State, trial *Tx) (err error) {

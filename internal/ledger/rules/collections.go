@@ -273,7 +273,7 @@ func writtenBytes(c *wire.CollectionRecord) int {
 	return len(c.Title) + len(c.Metadata) + proto.Size(&wire.CollectionRecord{Watch: c.Watch})
 }
 
-// Delete leaves its crawls in no collection. It refuses while a schedule names it, since no run could be made.
+// Delete leaves its crawls in no collection, and its sites to Sites.DropLeftovers. It refuses while any other schedule names it, since no run could be made.
 func (s *Collections) Delete(t *Tx, record *wire.CollectionRecord) error {
 	if s.collection(t, record.Tenant, record.Name).GetId() != record.Id {
 		return nil // an earlier try has landed
@@ -288,6 +288,7 @@ func (s *Collections) Delete(t *Tx, record *wire.CollectionRecord) error {
 		}
 	}
 	t.delete(keyCollection + CollectionPath(record.Tenant, record.Name))
+	t.delete(sitesKey(record))
 	return nil
 }
 

@@ -35,7 +35,7 @@ type kind struct {
 // kinds has those of all parts, by prefix. It never changes.
 var kinds = byPrefix(slices.Concat(
 	requestKinds, backupKinds, clockKinds,
-	crawlKinds, queueKinds, workerKinds, hostKinds, seedListKinds, scheduleKinds,
+	crawlKinds, queueKinds, workerKinds, hostKinds, seedListKinds, scheduleKinds, siteKinds,
 	collectionKinds, catalogKinds, storageKinds, checkKinds, segmentKinds,
 	accountKinds, secretKinds, webhookKinds,
 ))

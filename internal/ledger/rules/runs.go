@@ -82,8 +82,14 @@ func (a *Admission) Run(due Schedule, id string, next time.Time) {
 	s := a.schedules.schedule(a.t, due.ID)
 	if s.Runs == nil || s.Record.Paused || s.Next() != due.Next() || s.Runs.Name != due.Runs.Name || !a.crawls.StopIsShown(s.Runs.Crawl) {
 		return
+	} else if a.sites.isLeftover(s) {
+		a.schedules.Delete(a.t, s.ID)
+		return
 	}
-	runs := &wire.ScheduleRuns{Due: next.UnixNano(), Crawl: s.Runs.Crawl, Base: s.Runs.Base, BaseSaved: s.Runs.BaseSaved, LastDue: s.Runs.Due, Outcome: runSkipped}
+	runs := &wire.ScheduleRuns{
+		Due: next.UnixNano(), LastDue: s.Runs.Due, Outcome: runSkipped,
+		Crawl: s.Runs.Crawl, Base: s.Runs.Base, BaseSaved: s.Runs.BaseSaved, Ended: s.Runs.Ended, Good: s.Runs.Good,
+	}
 	if last := a.crawls.byID[runs.Crawl]; last != nil && !last.state().Ended() { // Its end writes the key of the runs.
 		runs.Detail = "the last run was still " + string(last.state())
 	} else if isRevoked(a.accounts.tenant(a.t, s.Record.Tenant)) {
@@ -121,7 +127,7 @@ func (a *Admission) submitDue(s Schedule, id string) error {
 
 // submitRun makes the crawl within the tenant's present bounds.
 func (a *Admission) submitRun(s Schedule, run Submission) error {
-	spec, err := s.Spec()
+	spec, err := a.sites.complete(s).Spec()
 	if err != nil {
 		return err
 	}
@@ -140,7 +146,7 @@ func (a *Admission) RunNow(schedule string, run Submission) (string, error) {
 		return earlier, nil
 	}
 	s := a.schedules.schedule(a.t, schedule)
-	if s.Runs == nil {
+	if s.Runs == nil || a.sites.isLeftover(s) {
 		return "", ErrNoSchedule
 	} else if last := a.crawls.byID[s.Runs.Crawl]; last != nil && !last.state().Ended() || !a.crawls.StopIsShown(s.Runs.Crawl) {
 		return "", fmt.Errorf("%w: the schedule's last run, %s, has not ended; wait for it, or cancel it", ErrConflict, s.Runs.Crawl)

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -31,6 +32,7 @@ type Schedules struct {
 	accounts   *Accounts
 	crawls     *Crawls
 	seedLists  *SeedLists
+	sites      *Sites
 	catalog    interface {
 		checkBase(t *Tx, submission Submission) error
 		isGone(t *Tx, id string) bool
@@ -49,7 +51,7 @@ func (s *Schedules) init(all *State) {
 		bytes: map[string]int{},
 
 		backup: all.Backup, footprints: all.footprints, keys: all.keys, requests: all.Requests, accounts: all.Accounts,
-		catalog: all.Catalog, collections: all.Collections, crawls: all.Crawls, seedLists: all.SeedLists,
+		catalog: all.Catalog, collections: all.Collections, crawls: all.Crawls, seedLists: all.SeedLists, sites: all.Sites,
 	}
 }
 
@@ -65,10 +67,14 @@ var scheduleKinds = []kind{
 		prefix: keySchedule, awaited: true, value: message[wire.ScheduleRecord],
 		apply: func(s *State, c *change) { s.Schedules.apply(c) },
 		alters: func(s *State, w write) Shown {
-			if w.Delete {
-				return shownOf(s.Schedules.byID[w.name].Record.GetTenant(), Subject{TopicSchedules, w.name})
+			record := s.Schedules.byID[w.name].Record
+			if !w.Delete {
+				record = written(w, new(wire.ScheduleRecord))
 			}
-			return shownOf(written(w, new(wire.ScheduleRecord)).Tenant, Subject{TopicSchedules, w.name})
+			if record.GetSite() != nil { // One note on keySites stands for all.
+				return Shown{}
+			}
+			return shownOf(record.GetTenant(), Subject{TopicSchedules, w.name})
 		},
 	},
 	{
@@ -92,6 +98,10 @@ type Schedule struct {
 	// Only State.Schedule and State.Schedules set these.
 	Listed int64 // seeds in its list
 	limits *wire.TenantLimits
+
+	// Only Sites.complete sets these, in the schedule of a site.
+	collection string   // its name
+	seeds      []string // of the sites that share it
 }
 
 // NextSpec returns what the next run will get: Spec within the tenant's present limits.
@@ -102,7 +112,11 @@ func (s Schedule) NextSpec() (crawl.Spec, error) {
 
 // Spec returns the spec that users have asked for. It may exceed limits that the operator has lowered since.
 func (s Schedule) Spec() (spec crawl.Spec, err error) {
-	err = json.Unmarshal(s.Record.Spec, &spec)
+	if s.Record.Site != nil {
+		spec, err = s.siteSpec()
+	} else {
+		err = json.Unmarshal(s.Record.Spec, &spec)
+	}
 	if s.Record.Dedup && spec.Collection != "" {
 		spec.DedupAgainst = crawl.DedupCollection
 	} else if spec.DedupAgainst != crawl.DedupCollection {
@@ -155,19 +169,24 @@ func (s *Schedules) apply(c *change) {
 
 func (s *Schedules) index(schedule Schedule, edit func(*sortedSet, string), sign int) {
 	if record := schedule.Record; record != nil && schedule.Runs != nil {
+		if record.Site == nil {
+			s.bases.edit(schedule.Runs.Base, schedule.ID, edit)
+			s.bytes[record.Tenant] += sign * (bytesPerCrawl + len(record.Spec))
+		} else if s.sites.index(schedule, edit, sign); record.Cron == "" {
+			return
+		}
 		s.ids.edit("", schedule.ID, edit)
 		s.ids.edit(record.Tenant, schedule.ID, edit)
 		if !record.Paused {
 			s.queue.edit(record.Tenant, timeKey(schedule.Next(), schedule.ID), edit)
 		}
-		s.bases.edit(schedule.Runs.Base, schedule.ID, edit)
-		s.bytes[record.Tenant] += sign * (bytesPerCrawl + len(record.Spec))
 	}
 }
 
 // Get describes a schedule of any tenant.
 func (s *Schedules) Get(id string) (Schedule, error) {
-	if schedule, ok := s.byID[id]; ok {
+	if schedule, ok := s.byID[id]; ok && !s.sites.isOrphan(schedule) {
+		schedule = s.sites.complete(schedule)
 		schedule.Listed = s.seedLists.byID[schedule.Record.GetSeedList()].GetSeeds()
 		schedule.limits = s.accounts.tenants[schedule.Record.GetTenant()].GetLimits()
 		return schedule, nil
@@ -177,10 +196,12 @@ func (s *Schedules) Get(id string) (Schedule, error) {
 
 // List returns the newest that match, whatever the query's state, and one more than its limit if there is one.
 func (s *Schedules) List(query Query) (page []Schedule) {
-	ids := s.ids[query.Tenant].last(query.Limit+1, query.Before)
-	for i := range ids {
-		schedule, _ := s.Get(ids[len(ids)-1-i])
-		page = append(page, schedule)
+	for _, id := range slices.Backward(s.ids[query.Tenant].last(math.MaxInt, query.Before)) {
+		if len(page) > query.Limit {
+			break
+		} else if schedule, err := s.Get(id); err == nil {
+			page = append(page, schedule)
+		}
 	}
 	return page
 }
@@ -253,7 +274,7 @@ type ScheduleEdit func(*wire.ScheduleRecord, crawl.Spec) (_ *Submission, first t
 // Edit changes the runs that are yet to be made, unless the request, a digest of an idempotency key, has been made before.
 // No run makes up for those that were due during a pause.
 func (s *Schedules) Edit(t *Tx, id, request string, edit ScheduleEdit) error {
-	old := s.schedule(t, id)
+	old := s.sites.complete(s.schedule(t, id))
 	if old.Record == nil {
 		return ErrNoSchedule
 	}
@@ -271,6 +292,9 @@ func (s *Schedules) Edit(t *Tx, id, request string, edit ScheduleEdit) error {
 		if err = checkEditBounds(old, edit, s.accounts.tenant(t, submission.Tenant).GetLimits()); err == nil {
 			err = s.setCrawl(t, record, runs, *submission)
 		}
+	}
+	if err == nil && record.Site != nil {
+		err = s.sites.pauseOnly(t, old.Record, record, submission)
 	}
 	if err != nil {
 		return err
@@ -311,7 +335,9 @@ func (s *Schedules) Delete(t *Tx, id string) {
 func (s *Schedules) noteRunEnded(t *Tx, id string, record *wire.CrawlRecord, end *wire.Position) {
 	if schedule := s.schedule(t, record.Schedule); schedule.Runs != nil {
 		runs := proto.CloneOf(schedule.Runs)
-		if schedule.Record.Dedup && s.crawls.byID[id].spec.DedupAgainst != crawl.DedupCollection && crawl.State(record.State) == crawl.Finished && end.GetSaved() > 0 && !end.GetNoSeedSaved() {
+		if schedule.Record.Site != nil {
+			noteResult(runs, resultOf(schedule, id, record, end))
+		} else if schedule.Record.Dedup && s.crawls.byID[id].spec.DedupAgainst != crawl.DedupCollection && crawl.State(record.State) == crawl.Finished && end.GetSaved() > 0 && !end.GetNoSeedSaved() {
 			if runs.BaseSaved = runs.BaseSaved * 15 / 16; 2*end.GetSaved() >= runs.BaseSaved {
 				runs.Base, runs.BaseSaved = id, end.GetSaved()
 			}
@@ -331,8 +357,10 @@ func (s *Schedules) noteRunDeleted(t *Tx, doomed Crawl) {
 		}
 		t.put(keyRuns+schedule.ID, runs)
 		t.touch(keyDependents + schedule.Record.Tenant)
+	} else if runs := schedule.Runs; runs.GetEnded().GetCrawl() == doomed.ID || runs.GetGood().GetCrawl() == doomed.ID {
+		t.put(keyRuns+schedule.ID, withoutResult(runs, doomed.ID))
 	}
 }
 
 // Current returns a schedule on which the decision now depends, or the zero one.
-func (s *Schedules) Current(t *Tx, id string) Schedule { return s.schedule(t, id) }
+func (s *Schedules) Current(t *Tx, id string) Schedule { return s.sites.complete(s.schedule(t, id)) }

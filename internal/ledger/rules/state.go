@@ -47,6 +47,7 @@ type State struct {
 	Hosts     *Hosts
 	SeedLists *SeedLists
 	Schedules *Schedules
+	Sites     *Sites
 
 	// The archives.
 	Collections *Collections
@@ -69,7 +70,7 @@ type part interface {
 
 // Part is the whole State, or a part of it that other packages may ask.
 type Part interface {
-	State | Requests | Backup | Clock | Crawls | Queue | Workers | Hosts | SeedLists | Schedules |
+	State | Requests | Backup | Clock | Crawls | Queue | Workers | Hosts | SeedLists | Schedules | Sites |
 		Collections | Catalog | Storage | Checks | Segments | Accounts | Secrets | Webhooks
 }
 
@@ -91,7 +92,7 @@ func NewState(config Config) *State {
 	s := &State{config: config}
 	s.parts = []part{
 		allocate(&s.keys), allocate(&s.footprints), allocate(&s.Requests), allocate(&s.Backup), allocate(&s.Clock),
-		allocate(&s.Crawls), allocate(&s.Queue), allocate(&s.Workers), allocate(&s.Hosts), allocate(&s.SeedLists), allocate(&s.Schedules),
+		allocate(&s.Crawls), allocate(&s.Queue), allocate(&s.Workers), allocate(&s.Hosts), allocate(&s.SeedLists), allocate(&s.Schedules), allocate(&s.Sites),
 		allocate(&s.Collections), allocate(&s.Catalog), allocate(&s.Storage), allocate(&s.Checks), allocate(&s.Segments),
 		allocate(&s.Accounts), allocate(&s.Secrets), allocate(&s.Webhooks),
 	}

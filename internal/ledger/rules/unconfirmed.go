@@ -26,6 +26,7 @@ const (
 	TopicPublic      Topic = "public"      // which captures a tenant lets the public see
 	TopicPublished   Topic = "published"   // which of its collections
 	TopicSchedules   Topic = "schedules"   // by id
+	TopicSites       Topic = "sites"
 	TopicSeedLists   Topic = "seed-lists"
 	TopicBlocks      Topic = "blocks" // by id
 	TopicWebhooks    Topic = "webhooks"

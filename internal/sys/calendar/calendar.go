@@ -70,3 +70,15 @@ func (c Calendar) Next(t time.Time) time.Time {
 		from = end
 	}
 }
+
+// LineEvery returns the cron line for minutes that divide an hour, or for hours that divide a day.
+func LineEvery(every time.Duration) (line string, ok bool) {
+	switch {
+	case every <= 0 || every%time.Minute != 0:
+	case every < time.Hour && time.Hour%every == 0:
+		return fmt.Sprintf("*/%d * * * *", every/time.Minute), true
+	case every%time.Hour == 0 && 24*time.Hour%every == 0:
+		return fmt.Sprintf("0 */%d * * *", every/time.Hour), true
+	}
+	return "", false
+}
