@@ -24,6 +24,13 @@ type SearchQuery struct {
 	Cursor string `query:"cursor" maxLength:"256"`
 }
 
+// Selection chooses the captures of a collection's download, as a SearchQuery does its hits.
+type Selection struct {
+	Site string `query:"site" maxLength:"2000" doc:"A domain, which includes its subdomains, or the start of URLs, such as example.org/news/."`
+	From string `query:"from" maxLength:"64" doc:"Only what was saved from then on, such as 2027, 202701, 2027-01-31 or 2027-01-31T12:00:00Z."`
+	To   string `query:"to" maxLength:"64" doc:"Only what was saved until then. It includes the whole year, month or day that it names."`
+}
+
 // SearchResults is a part of what a search has found.
 type SearchResults struct {
 	Total           int     `json:"total" doc:"Of all parts."`

@@ -65,7 +65,7 @@ func collectionCommand() *cobra.Command {
 		withCall(show, func(ctx context.Context, c *client.Client, args []string) (api.Collection, error) {
 			return c.Collection(ctx, args[0])
 		}, showCollection),
-		capturesCommand(), pagesCommand(), replayLinkCommand(), removing(remove, (*client.Client).DeleteCollection, "%s is deleted"))
+		capturesCommand(), pagesCommand(), collectionDownloadCommand(), replayLinkCommand(), removing(remove, (*client.Client).DeleteCollection, "%s is deleted"))
 }
 
 func amendCollection(ctx context.Context, c *client.Client, name string, patch api.CollectionPatch, watch watchFlags, sites []string) (api.Collection, error) {

@@ -61,17 +61,11 @@ func (p Params) Request() (r Request, err error) {
 	if r.words, err = query.Parse(p.Words); err != nil {
 		return r, &ParamError{"q", err.Error()}
 	}
-	if r.site, err = keysOf(p.Site); err != nil {
-		return r, &ParamError{"site", notASite}
+	extent, err := ExtentOf(p.Site, p.From, p.To)
+	if err != nil {
+		return r, err
 	}
-	if r.from, _, err = periodOf(p.From); err != nil {
-		return r, &ParamError{"from", err.Error()}
-	}
-	if _, r.until, err = periodOf(p.To); err != nil {
-		return r, &ParamError{"to", err.Error()}
-	} else if r.until <= r.from {
-		return r, &ParamError{"to", "it lies before from"}
-	}
+	r.site, r.from, r.until = extent.Site, extent.From, extent.Until
 	var known bool
 	types := map[string]string{"": "", "html": "html", "text/html": "html", "pdf": "pdf", "application/pdf": "pdf", "text": "text", "text/plain": "text"}
 	if r.typeName, known = types[strings.ToLower(p.Type)]; !known {
@@ -87,6 +81,22 @@ func (p Params) Request() (r Request, err error) {
 		}
 	}
 	return r, nil
+}
+
+// ExtentOf reads the parameters site, from and to. It fails with a *ParamError.
+func ExtentOf(site, from, to string) (x index.Extent, err error) {
+	if x.Site, err = keysOf(site); err != nil {
+		return x, &ParamError{"site", notASite}
+	}
+	if x.From, _, err = periodOf(from); err != nil {
+		return x, &ParamError{"from", err.Error()}
+	}
+	if _, x.Until, err = periodOf(to); err != nil {
+		return x, &ParamError{"to", err.Error()}
+	} else if x.Until <= x.From {
+		return x, &ParamError{"to", "it lies before from"}
+	}
+	return x, nil
 }
 
 // typeName returns what users call a kind.

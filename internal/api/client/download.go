@@ -7,12 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/archive/export"
 )
 
@@ -43,7 +45,13 @@ type Download struct {
 	// while it makes the output.
 	Preparing func(done, total int64)
 
-	path string // in place of Crawl and Format
+	path  string     // in place of Crawl and Format
+	query url.Values // of that path
+}
+
+// CollectionWACZ describes the transfer of a collection's WACZ.
+func CollectionWACZ(name string, s api.Selection) Download {
+	return Download{path: collectionPath(name) + "/wacz", query: url.Values{"site": {s.Site}, "from": {s.From}, "to": {s.To}}}
 }
 
 // Download writes an output to d.To, and returns its whole length. When the
@@ -51,6 +59,7 @@ type Download struct {
 // coordinator. It returns nil only if it has written all of that version.
 func (c *Client) Download(ctx context.Context, d Download) (int64, error) {
 	t := transfer{Download: d, client: c, query: url.Values{}}
+	maps.Copy(t.query, d.query)
 	if d.Originals || d.Format == "wacz" { // Only there can the default be another.
 		t.query.Set("originals", strconv.FormatBool(d.Originals))
 	}
@@ -173,7 +182,9 @@ func (t *transfer) notePending(body io.Reader) error {
 	if err := json.NewDecoder(body).Decode(&pending); err != nil {
 		return err
 	}
-	t.query.Set("version", fmt.Sprint(pending.Version))
+	if pending.Version != 0 { // A collection has none.
+		t.query.Set("version", fmt.Sprint(pending.Version))
+	}
 	t.prepared = max(t.prepared, pending.ReadBytes)
 	if t.Preparing != nil {
 		t.Preparing(pending.ReadBytes, pending.Version)

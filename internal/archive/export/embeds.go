@@ -7,12 +7,10 @@ package export
 // bytes, so originals.go places it among the originals.
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -108,8 +106,6 @@ func findEmbeds(j job, embeds map[string][]*wire.Need) ([]piece, error) {
 	for _, row := range seen {
 		r.borrowed, r.digest = append(r.borrowed, row), r.digest+crc32.ChecksumIEEE([]byte(row.Value))
 	}
-	slices.SortFunc(r.borrowed, func(a, b index.Row) int {
-		return cmp.Or(strings.Compare(a.Key, b.Key), strings.Compare(a.Value, b.Value))
-	})
+	slices.SortFunc(r.borrowed, compareRows)
 	return []piece{{memory: bytes, resolved: &r}}, nil
 }

@@ -132,7 +132,7 @@ func New(s store.Store) *Exporter {
 // Pending is the error of an output that is still being prepared. The work goes on
 // for as long as somebody asks again within a minute.
 type Pending struct {
-	Version   int64 `json:"version" doc:"Ask again with this as ?version=."`
+	Version   int64 `json:"version" doc:"Ask again with this as ?version=. A collection has none."`
 	ReadBytes int64 `json:"read_bytes" doc:"How much of the archive is indexed. That is all of it, unless it is from an older release."`
 }
 
@@ -149,7 +149,8 @@ type job struct {
 	parts []crawlPart
 	apart bool // Each part is a file of its own, whose digests are known without reading it.
 
-	embeds *resolved // nil unless its output has embeds of other crawls
+	embeds   *resolved // nil unless its output has embeds of other crawls
+	selected *selected // nil unless it is a collection's
 
 	// These are nil but for an import whose output needs its originals.
 	collection *collection.Reader

@@ -113,9 +113,7 @@ func findOriginals(j job) ([]piece, error) {
 		}
 		seen[row], r.borrowed = true, append(r.borrowed, row)
 	}
-	slices.SortFunc(r.borrowed, func(a, b index.Row) int {
-		return cmp.Or(strings.Compare(a.Key, b.Key), strings.Compare(a.Value, b.Value))
-	})
+	slices.SortFunc(r.borrowed, compareRows)
 	offset := j.size()
 	for i, row := range r.borrowed {
 		e := index.Decode(row.Value)
@@ -135,4 +133,8 @@ func (r *resolved) indexRows(from string) index.Rows {
 			}
 		}
 	}
+}
+
+func compareRows(a, b index.Row) int {
+	return cmp.Or(strings.Compare(a.Key, b.Key), strings.Compare(a.Value, b.Value))
 }

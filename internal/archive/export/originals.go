@@ -30,6 +30,9 @@ func originalOf(e index.Entry) index.Entry {
 // rows is mergedRows. The order of rows with one key depends on how they were sealed,
 // so it sorts those if it decides where originals lie.
 func (j job) rows(from string) index.Rows {
+	if j.selected != nil {
+		return j.selected.rows(j, from)
+	}
 	rows := j.mergedRows(from)
 	if j.crawl.Originals == nil || from[:1] != index.ByURL {
 		return rows
@@ -119,6 +122,9 @@ func originalRecords(j job, key string) iter.Seq2[chunk, error] {
 
 // ownRecords is the WARCs of all parts as a text.
 func ownRecords(j job, key string) iter.Seq2[chunk, error] {
+	if j.selected != nil {
+		return literal(j.selected.info)(j, key)
+	}
 	return func(yield func(chunk, error) bool) {
 		offset, _ := splitKey(key)
 		for i, p := range j.parts {

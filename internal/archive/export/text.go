@@ -124,6 +124,7 @@ type piece struct {
 	from   func(j job, offset int64) iter.Seq2[[]byte, error]
 
 	resolved *resolved // in place of bytes, from findOriginals
+	plan     *plan     // likewise, from makePlan
 }
 
 func memoryOf(pieces []piece) (bytes int64) {

@@ -38,6 +38,9 @@ func (j job) isLarge(first int64) bool { return max(first, j.size()) > j.sizes.l
 // sizeWithOriginals is that of ownRecords and originalRecords together, and reads neither.
 func (j job) sizeWithOriginals() (int64, error) {
 	size := j.size()
+	if j.selected != nil {
+		return size + j.selected.plan.bytes, nil
+	}
 	for row, err := range index.Each(j.rows(index.ByURL)) {
 		if err != nil {
 			return 0, err
@@ -64,6 +67,9 @@ func openWACZ(j job, size int64) ([]piece, error) {
 
 // modified is the time of the last capture.
 func (j job) modified() (time.Time, error) {
+	if j.selected != nil {
+		return j.selected.plan.modified, nil
+	}
 	for row, err := range index.Each(j.view.RowsBefore(j.ctx, index.NumberKey(index.ByOffset, j.view.Version+1))) {
 		return index.Decode(row.Value).Time, err
 	}
@@ -83,7 +89,7 @@ func layOutWACZ(j job) (pieces []piece, err error) {
 	if err != nil {
 		return nil, err
 	}
-	manifest, err := describePackage(j.crawl, modified, members)
+	manifest, err := describePackage(j, modified, members)
 	digest := fmt.Appendf(nil, `{"path": %q, "hash": %q}`+"\n", manifest.name, hashName(manifest.sha256))
 	members = append(members, manifest, bytesMember("datapackage-digest.json", digest))
 
@@ -95,7 +101,7 @@ func layOutWACZ(j job) (pieces []piece, err error) {
 }
 
 // describePackage uses nothing that can change, such as the crawl's name or the time of asking.
-func describePackage(c Crawl, modified time.Time, members []member) (member, error) {
+func describePackage(j job, modified time.Time, members []member) (member, error) {
 	type resource struct {
 		Name  string `json:"name"`
 		Path  string `json:"path"`
@@ -106,9 +112,14 @@ func describePackage(c Crawl, modified time.Time, members []member) (member, err
 	for _, m := range members {
 		resources = append(resources, resource{strings.ToLower(path.Base(m.name)), m.name, hashName(m.sha256), m.size})
 	}
+	c := j.crawl
+	title, description := slices.Concat(c.Earlier, []Crawl{c})[0].seedName(0), "Crawl "+c.ID
+	if j.selected != nil {
+		title, description = j.selected.Record.Name, "Collection "+j.selected.Record.Name
+	}
 	data, err := json.MarshalIndent(map[string]any{
 		"profile": "data-package", "wacz_version": "1.1.1", "software": "fairshare",
-		"title": slices.Concat(c.Earlier, []Crawl{c})[0].seedName(0), "description": "Crawl " + c.ID,
+		"title": title, "description": description,
 		"created": c.Created.UTC().Format(time.RFC3339), "modified": modified.Format(time.RFC3339),
 		"resources": resources,
 	}, "", "  ")

@@ -18,12 +18,12 @@ func decodeTexts(response []byte, limit int) []string {
 // decodeNames adds the embeds that are not written out, such as a film's segments.
 func decodeNames(url string) archive.Decoder {
 	return func(response []byte, limit int) []string {
-		return append(decodeTexts(response, limit), decodeEmbeds(url)(response, limit)...)
+		return append(decodeTexts(response, limit), DecodeEmbeds(url)(response, limit)...)
 	}
 }
 
-// decodeEmbeds finds what the response from a URL embeds, or redirects to.
-func decodeEmbeds(url string) archive.Decoder {
+// DecodeEmbeds finds what the response from a URL embeds, or redirects to.
+func DecodeEmbeds(url string) archive.Decoder {
 	return func(response []byte, limit int) (urls []string) {
 		status, header, body := fetch.ParseSaved(response, limit)
 		if target, err := weburl.Resolve(url, header.Get("Location")); err == nil && status/100 == 3 {

@@ -170,7 +170,7 @@ func (m *match) referToEmbeds(ctx context.Context, source, referrer string) erro
 	if err != nil {
 		return err
 	}
-	embeds, err := m.indexes.Mends(ctx, later, earlier, m.reporting, decodeTexts, decodeEmbeds)
+	embeds, err := m.indexes.Mends(ctx, later, earlier, m.reporting, decodeTexts, DecodeEmbeds)
 	if len(embeds) > 0 {
 		m.references.Add(source, referrer, embeds)
 	}

@@ -4,6 +4,7 @@ package public
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -22,15 +23,30 @@ import (
 // SignedIn returns a collection as a replay link shows it to a user who is signed in: with its withheld crawls, and
 // without what is blocked. The collection must just have been read from the ledger.
 func (b Blocks) SignedIn(ctx context.Context, c *wire.CollectionRecord, captures *collection.Reader) search.Collection {
-	blocks, originals := b.blocksOf(c.Tenant), captures.Originals(nil)
+	blocks := b.blocksOf(c.Tenant)
+	shows := blocks.spares(captures)
 	return b.searchable(c, captures, search.Viewer{
-		Shows: func(c *collection.Capture) (bool, error) {
-			blocked, err := blocks.coversCapture(ctx, originals, c)
-			return !blocked, err
-		},
+		Shows:      func(c *collection.Capture) (bool, error) { return shows(ctx, c) },
 		ShowsCrawl: func(*collection.Capture) (bool, error) { return true, nil },
 		Blocks:     blocks.forSearch,
 	})
+}
+
+// Unblocked returns the test of SignedIn by itself, and a name for the tenant's blocks as they are now.
+func (b Blocks) Unblocked(tenant string, captures *collection.Reader) (shows func(context.Context, *collection.Capture) (bool, error), name string) {
+	blocks, sum := b.blocksOf(tenant), sha256.New()
+	for _, block := range blocks.source {
+		fmt.Fprintf(sum, "%q %q %q %q", block.Url, block.Match, block.From, block.To)
+	}
+	return blocks.spares(captures), string(sum.Sum(nil))
+}
+
+func (l *blockList) spares(captures *collection.Reader) func(context.Context, *collection.Capture) (bool, error) {
+	originals := captures.Originals(nil)
+	return func(ctx context.Context, c *collection.Capture) (bool, error) {
+		blocked, err := l.coversCapture(ctx, originals, c)
+		return !blocked, err
+	}
 }
 
 func (b Blocks) searchable(c *wire.CollectionRecord, captures *collection.Reader, viewer search.Viewer) search.Collection {

@@ -98,7 +98,7 @@ func Status(err error) int {
 		return http.StatusForbidden
 	case errors.Is(err, ledger.ErrNotFound), errors.Is(err, archive.ErrNoVersion):
 		return http.StatusNotFound
-	case errors.Is(err, ledger.ErrConflict), errors.Is(err, export.ErrTooManyOriginals):
+	case errors.Is(err, ledger.ErrConflict), errors.Is(err, export.ErrTooManyOriginals), errors.Is(err, export.ErrTooManyEmbeds):
 		return http.StatusConflict
 	case errors.Is(err, ledger.ErrRefused), errors.Is(err, export.ErrBusy):
 		return http.StatusTooManyRequests
@@ -114,7 +114,7 @@ func (ps Problems) For(operation string, err error) *huma.ErrorModel {
 	case field != nil:
 		p.Detail, p.Errors = field.Error(), []*huma.ErrorDetail{{Location: field.Location, Message: field.Message}}
 	case p.Status != http.StatusServiceUnavailable, errors.Is(err, ErrUnavailable), errors.Is(err, ErrIncomplete),
-		errors.Is(err, ledger.ErrReindexing), errors.Is(err, collection.ErrBehind):
+		errors.Is(err, ledger.ErrReindexing), errors.Is(err, collection.ErrBehind), errors.Is(err, collection.ErrChanged):
 	case store.ColdObject(err) != "":
 		explainCold(p, store.ColdObject(err))
 	case errors.Is(err, collection.ErrRecordLost):

@@ -37,7 +37,7 @@ type output struct {
 
 func (s *Service) addOutputRoutes(r *httpapi.Router) {
 	for _, o := range []output{
-		{export.FormatWACZ, "application/wacz", ".wacz", "Download a WACZ 1.1.1 package, for replay"},
+		{export.FormatWACZ, waczType, ".wacz", "Download a WACZ 1.1.1 package, for replay"},
 		{export.FormatCDXJ, cdxjType, ".cdxj", "Download a sorted CDXJ index of the WARC"},
 		{export.FormatLog, "text/plain", ".log", "Download the crawl log, in Heritrix's twelve fields"},
 		{export.FormatText, "application/x-ndjson", ".jsonl", "Download a line of JSON for each page, with its text, for a search engine"},
@@ -80,27 +80,32 @@ func outputReplies(r *httpapi.Router, mediaType string, schema *huma.Schema) map
 // OutputInput is exported because huma reads only such embedded fields.
 type OutputInput struct {
 	httpapi.CrawlPath
-	RangeInput
+	TransferInput
 	Signature string         `query:"signature" doc:"From a download link, in place of a token."`
 	Version   int64          `query:"version" minimum:"1" doc:"The output as it was when the WARC had this length."`
 	AsOf      string         `query:"as_of" maxLength:"2000" doc:"For a report, from its Content-Location: the skips and seeds that it showed then."`
 	Originals httpapi.Choice `query:"originals" doc:"Has a WARC, WACZ or CDXJ stand alone: with the records of the crawls that this one retries before its own, and after them the originals of its revisits and the embeds that it has left to earlier runs. It is the default only for a retry's WACZ."`
 	Retried   bool           `query:"retried" doc:"For a WACZ or CDXJ that is replayed together with a retry: its index leaves out the responses that were cut short or have an error that may pass."`
 	Text      bool           `query:"text" doc:"For a WACZ: its list of pages has their text, which a viewer can search."`
-	Prefer    string         `header:"Prefer" doc:"With wait=SECONDS, an output that takes longer to prepare is answered with 202."`
+}
+
+// TransferInput says how an output is to be sent. It is exported for the same reason.
+type TransferInput struct {
+	RangeInput
+	Prefer string `header:"Prefer" doc:"With wait=SECONDS, an output that takes longer to prepare is answered with 202."`
 
 	wantsAll bool
 }
 
 // Resolve is huma's hook for what the tags cannot say. HTTP/1.0 could not tell a broken download of unknown length from a whole one.
-func (in *OutputInput) Resolve(ctx huma.Context) []error {
+func (in *TransferInput) Resolve(ctx huma.Context) []error {
 	r, _ := humago.Unwrap(ctx)
 	in.wantsAll = r.Method == http.MethodGet && r.ProtoAtLeast(1, 1) && !hasOneRange(in.Range) && r.Header.Get("If-None-Match") == ""
 	return nil
 }
 
 // giveUp returns nil for a client that will wait however long it takes.
-func (in *OutputInput) giveUp() <-chan time.Time {
+func (in *TransferInput) giveUp() <-chan time.Time {
 	for preference := range strings.SplitSeq(in.Prefer, ",") {
 		if text, ok := strings.CutPrefix(strings.TrimSpace(preference), "wait="); ok {
 			if seconds, err := strconv.ParseUint(text, 10, 16); err == nil {
@@ -148,6 +153,15 @@ func (s *Service) downloadOutput(ctx context.Context, caller httpapi.Caller, o o
 		}
 	}
 	out, err := s.openOutput(ctx, c, o.format, in)
+	again := func(r *http.Request, version int64) string { return atVersion(*r.URL, version, in.AsOf) }
+	return s.send(out, err, &in.TransferInput, again, func(w http.ResponseWriter, r *http.Request) {
+		attach(w, o.mediaType, s.stemOf(r, caller, c.ID)+o.extension)
+		w.Header().Set("Content-Location", atVersion(*r.URL, out.Version, out.AsOf))
+	})
+}
+
+// send answers with an output, or with the error of opening it. While that is pending, again says where to ask. Otherwise describe adds headers.
+func (s *Service) send(out *export.Output, err error, in *TransferInput, again func(_ *http.Request, version int64) string, describe http.HandlerFunc) (*huma.StreamResponse, error) {
 	// Whoever wants all of a large output gets it at once, without being told its length.
 	streams := false
 	if err == nil && in.wantsAll {
@@ -161,14 +175,13 @@ func (s *Service) downloadOutput(ctx context.Context, caller httpapi.Caller, o o
 	}
 	if pending, ok := errors.AsType[*export.Pending](err); ok {
 		return stream(func(w http.ResponseWriter, r *http.Request) {
-			w.Header().Set("Location", atVersion(*r.URL, pending.Version, in.AsOf))
+			w.Header().Set("Location", again(r, pending.Version))
 			writeJSON(w, http.StatusAccepted, pending)
 		}), nil
 	}
 	return stream(func(w http.ResponseWriter, r *http.Request) {
 		defer out.Close()
-		attach(w, o.mediaType, s.stemOf(r, caller, c.ID)+o.extension)
-		w.Header().Set("Content-Location", atVersion(*r.URL, out.Version, out.AsOf))
+		describe(w, r)
 		if !streams {
 			s.serve(w, r, out, out.Size, out.Tag)
 			return

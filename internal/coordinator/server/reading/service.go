@@ -7,6 +7,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/export"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
+	"github.com/harborlight/fairshare/internal/coordinator/public"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/coordinator/server/owned"
 	"github.com/harborlight/fairshare/internal/ledger"
@@ -35,17 +36,21 @@ type Config struct {
 //
 // A Service keeps no state but a cache, and is safe for concurrent use.
 type Service struct {
-	cfg   Config
-	texts *archive.Index // reads search indexes, whose blocks must not push those of archives out of the exporter's cache
+	cfg    Config
+	blocks public.Blocks
+	texts  *archive.Index // reads search indexes, whose blocks must not push those of archives out of the exporter's cache
 }
 
 // New returns a Service.
-func New(cfg Config) *Service { return &Service{cfg, archive.NewIndex(cfg.Store, textCacheBytes)} }
+func New(cfg Config) *Service {
+	return &Service{cfg, public.NewBlocks(cfg.Ledger), archive.NewIndex(cfg.Store, textCacheBytes)}
+}
 
 // AddRoutes has a router serve this package's part of the API.
 func (s *Service) AddRoutes(r *httpapi.Router) {
 	s.addCaptureRoutes(r)
 	s.addCDXRoute(r)
+	s.addCollectionWACZRoute(r)
 	s.addDownloadRoutes(r)
 	s.addImportFileRoutes(r)
 	s.addOutputRoutes(r)

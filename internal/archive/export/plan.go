@@ -1,0 +1,314 @@
+package export
+
+// A download of one site, or of some dates, must also have what its pages embed from other hosts and other dates.
+// An index says only which page first led to an embed. So each chosen page is read, and its embeds are looked up.
+// What only a script asks for is in no page, and is found in the crawl's own index instead.
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/collection"
+	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	// neededBytes is what a needed capture counts towards maxBorrowedBytes, which so has room for a million.
+	neededBytes = 24
+	// maxAsked bounds the lookups that are remembered. Forgetting them costs only time.
+	maxAsked = 200_000
+	// maxResponseBytes of a page are searched for its embeds, as when it was saved.
+	maxResponseBytes = 16 << 20
+)
+
+// ErrTooManyEmbeds refuses a collection's download.
+var ErrTooManyEmbeds = errors.New("the chosen pages rely on too many captures of other sites or dates; choose fewer dates, or download the whole collection")
+
+// A plan says what a selection's download has besides the chosen captures and the originals that those name.
+type plan struct {
+	needed     []uint64             // sorted: the numberOf each further capture
+	beginnings []string             // of the keys of the chosen and the needed
+	unlisted   []collection.Capture // sorted: originals in imports that have left the collection
+
+	digest   []byte // of all its rows
+	bytes    int64  // of all its records
+	modified time.Time
+}
+
+// A planner works in a fixed order, so that every coordinator makes the same plan.
+type planner struct {
+	*selected
+	job
+	records   *archive.Records
+	originals *collection.Originals
+	held      *holding
+
+	needed   map[uint64]bool
+	unlisted map[uint64]collection.Capture
+	hosts    map[string]bool // of the needed, as beginnings of keys
+	memory   int64           // of those three
+
+	unread      []unreadPage
+	asked       map[[16]byte]bool
+	leadsOn     map[[16]byte]bool // the URLs of the needed that have been read
+	scriptHosts map[string]bool
+}
+
+// An unreadPage is a response that may embed something.
+type unreadPage struct {
+	crawl, url string
+	time       time.Time
+	places     []index.Place // as from placesOf
+}
+
+func (s selected) makePlan(j job) ([]piece, error) {
+	p := &planner{
+		selected: &s, job: j, records: j.index.Records(j.ctx, s.Archives).NeedingAll(), originals: s.Captures.Originals(s.shown(j.ctx)), held: j.newHolding(),
+		needed: map[uint64]bool{}, unlisted: map[uint64]collection.Capture{}, hosts: map[string]bool{},
+		asked: map[[16]byte]bool{}, leadsOn: map[[16]byte]bool{}, scriptHosts: map[string]bool{},
+	}
+	defer p.held.release()
+	if err := p.findNeeded(); err != nil {
+		return nil, err
+	}
+	s.plan = &plan{
+		needed: slices.Sorted(maps.Keys(p.needed)), beginnings: slices.AppendSeq(s.Beginnings(), maps.Keys(p.hosts)),
+		unlisted: slices.SortedFunc(maps.Values(p.unlisted), func(a, b collection.Capture) int { return cmp.Compare(a.Key, b.Key) }),
+		modified: j.crawl.Created.UTC(),
+	}
+	digest := sha256.New()
+	io.WriteString(digest, s.Record.Id) // A hash does not fail.
+	for row, err := range index.Each(s.rows(j, index.ByURL)) {
+		if err != nil {
+			return nil, err
+		}
+		e := index.Decode(row.Value)
+		if s.plan.bytes += e.Payload("").Length; e.Time.After(s.plan.modified) {
+			s.plan.modified = e.Time
+		}
+		fmt.Fprint(digest, row.Value, s.HasKey(row.Key) && s.HasTime(e.Time)) // Only a chosen page is in the list of pages.
+	}
+	s.plan.digest = digest.Sum(nil)[:16]
+	return []piece{{memory: p.memory, plan: s.plan}}, nil
+}
+
+func (p *planner) findNeeded() error {
+	crawls := map[string]bool{}
+	err := p.each(p.ctx, p.selected.scan(p.ctx, p.Beginnings(), index.ByURL), p.isChosen, func(c *collection.Capture) (bool, error) {
+		if !c.IsImported() && !c.IsRobots() && !crawls[c.Crawl] && !p.IsAll() {
+			crawls[strings.Clone(c.Crawl)] = true
+		}
+		return true, p.readWhenDue(p.note(c))
+	})
+	if err == nil {
+		err = p.readAll()
+	}
+	for _, id := range slices.Sorted(maps.Keys(crawls)) {
+		if err == nil {
+			err = p.addLoaded(id)
+		}
+	}
+	return cmp.Or(err, p.readAll())
+}
+
+// textTypes are those of the responses that can name embeds.
+var textTypes = regexp.MustCompile(`(?i)^$|^text/|[/+](xml|json)$|script|mpegurl`)
+
+// note is told once of each capture in the download. It adds an imported revisit's original, and queues the response to be read.
+func (p *planner) note(c *collection.Capture) error {
+	if c.Kind != index.KindRevisit && p.IsAll() {
+		return nil
+	}
+	places, mime := slices.Compact([]index.Place{c.Place(c.Crawl), c.Payload(c.Crawl)}), c.MIME
+	if c.Kind == index.KindRevisit {
+		original, found, err := p.originals.Of(p.ctx, c)
+		if found {
+			places, mime = []index.Place{original.Payload(original.Crawl)}, original.MIME
+			_, err = p.add(&original)
+		}
+		if err != nil || p.IsAll() {
+			return err
+		}
+	}
+	way := crawl.Entry{Path: c.Hops}
+	if c.Status/100 == 2 && textTypes.MatchString(mime) && !c.IsRobots() || c.Status/100 == 3 && (way.IsEmbed() || way.IsSeed() || way.IsLinkedFile()) {
+		p.unread = append(p.unread, unreadPage{c.Crawl, c.URL, c.Time, places})
+	}
+	return nil
+}
+
+// add puts a capture into the download, and reports whether that is news.
+func (p *planner) add(c *collection.Capture) (bool, error) {
+	number := p.numberOf(c)
+	if _, known := p.unlisted[number]; known {
+		return false, nil
+	} else if p.members[c.Crawl].Originals {
+		c.Key = index.ByURL + c.Key[len(index.ByURL):]
+		p.unlisted[number], p.memory = *c, p.memory+int64(captureBytes(c))
+	} else if p.needed[number] || p.isChosen(c) {
+		return false, nil
+	} else {
+		p.needed[number], p.memory = true, p.memory+neededBytes
+		if host := hostOf(c.Key); !p.hosts[host] {
+			p.hosts[strings.Clone(host)], p.memory = true, p.memory+int64(len(host))+neededBytes
+		}
+	}
+	if p.memory > maxBorrowedBytes {
+		return false, ErrTooManyEmbeds
+	}
+	return true, nil
+}
+
+// hostOf returns what the keys of all URLs of a key's host begin with.
+func hostOf(key string) string { return cmp.Or(key[:strings.IndexByte(key, ')')+1], urlOf(key)) }
+
+func digestOf(parts ...any) [16]byte {
+	sum := sha256.Sum256(fmt.Appendln(nil, parts...))
+	return [16]byte(sum[:])
+}
+
+// want adds the capture that a crawl's page would be shown with at some time. It asks once for all the crawl's pages of one hour.
+func (p *planner) want(wanted *index.Entry, by string, at time.Time) error {
+	name := wanted.Name()
+	question := digestOf(by, at.Unix()/3600, name)
+	if p.asked[question] {
+		return nil
+	} else if len(p.asked) == maxAsked {
+		clear(p.asked)
+	}
+	p.asked[question] = true
+	shown := p.shown(p.ctx)
+	isBest := func(c *collection.Capture) (bool, error) {
+		if c.Name() != name || c.NeedsRetry() || c.IsError() {
+			return false, nil
+		}
+		return shown(c)
+	}
+	c, found, err := p.Captures.Nearest(p.ctx, wanted.ReplayURL(), at, isBest)
+	if err == nil && !found {
+		c, found, err = p.Captures.Nearest(p.ctx, wanted.ReplayURL(), at, shown)
+	}
+	if err != nil || !found {
+		return err
+	} else if host := hostOf(c.Key); strings.Contains(c.MIME, "script") {
+		p.scriptHosts[host] = true
+	}
+	if isNews, err := p.add(&c); !isNews {
+		return err
+	}
+	if c.Status/100 == 3 { // However it was first met, it is an embed here.
+		c.Hops = string(crawl.HopEmbed)
+	}
+	if c.Status/100 == 3 || textTypes.MatchString(c.MIME) {
+		p.leadsOn[digestOf(c.URL)] = true
+	}
+	return p.note(&c)
+}
+
+// readWhenDue passes on an error, or else keeps the queue short.
+func (p *planner) readWhenDue(err error) error {
+	for err == nil && len(p.unread) >= originalsAtOnce {
+		err = p.readSome()
+	}
+	return err
+}
+
+func (p *planner) readAll() (err error) {
+	for err == nil && len(p.unread) > 0 {
+		err = p.readSome()
+	}
+	return err
+}
+
+// readSome reads the latest of the queue at once, and adds their embeds in order.
+func (p *planner) readSome() error {
+	rest := max(0, len(p.unread)-originalsAtOnce)
+	some := slices.Clone(p.unread[rest:])
+	p.unread = p.unread[:rest]
+	records, heldBytes := make([][2][]byte, len(some)), 2*int(p.memory)+len(p.unread)<<10
+	var reads errgroup.Group
+	for i, page := range some {
+		for n, place := range page.places {
+			heldBytes += int(min(place.Length, maxPageRecord))
+			if err := p.held.set(heldBytes); err != nil {
+				_ = reads.Wait() // The first error is enough.
+				return err
+			}
+			records[i][n] = make([]byte, min(place.Length, maxPageRecord))
+			reads.Go(func() error { return p.records.Read(records[i][n], place, 0) })
+		}
+	}
+	err := reads.Wait()
+	for i := 0; err == nil && i < len(some); i++ {
+		var urls []string
+		err = p.compute(func() {
+			response, _ := io.ReadAll(io.LimitReader(responseIn(records[i][0], records[i][1]), maxResponseBytes)) // A record that is cut has a beginning.
+			urls = p.Embeds(some[i].url)(response, maxResponseBytes)
+		})
+		for n := 0; err == nil && n < len(urls); n++ {
+			err = p.want(index.Named(urls[n]), some[i].crawl, some[i].time)
+		}
+	}
+	return err
+}
+
+// addLoaded adds what a crawl has saved for the site's pages, or has left to earlier runs. That includes what scripts have loaded, and linked files.
+func (p *planner) addLoaded(id string) error {
+	see := func(e *index.Entry) error {
+		if !p.wasLoaded(e) || p.HasTime(e.Time) && p.HasKey(e.URLKey()) {
+			return nil
+		}
+		return p.readWhenDue(p.want(e, id, e.Time))
+	}
+	m, err := p.Archives(id)(p.ctx)
+	if err != nil {
+		return err
+	}
+	needs := slices.SortedFunc(slices.Values(m.Head.GetPosition().GetNeeds()), func(a, b *wire.Need) int { return cmp.Compare(a.Crawl, b.Crawl) })
+	for _, need := range needs {
+		if len(need.Embeds) > 0 && p.members[need.Crawl] != nil {
+			if err := p.index.EachEmbed(p.ctx, p.Archives(need.Crawl), archive.EmbedsOf(need), see); err != nil {
+				return err
+			}
+		}
+	}
+	view, err := p.index.View(p.ctx, p.Archives(id), m.Size(), nil, p.compute)
+	if err != nil {
+		return err
+	}
+	for row, err := range index.Each(view.Rows(p.ctx, index.ByOffset)) {
+		if err == nil {
+			err = see(new(index.Decode(row.Value)))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// wasLoaded reports whether one of the download's pages has led to a file, or may have. Another site's page may have
+// been the first to run a script that they share, so all code and data on the host of such a script count.
+func (p *planner) wasLoaded(e *index.Entry) bool {
+	isFile := crawl.Entry{Path: e.Hops}.IsLinkedFile() && p.HasTime(e.Time)
+	switch {
+	case e.Failure != "", !e.IsEmbed() && !isFile:
+		return false
+	case p.HasKey(index.URLPrefix(e.Via)), p.leadsOn[digestOf(e.Via)]:
+		return true
+	}
+	return !isFile && !e.IsHTML() && textTypes.MatchString(e.MIME) && p.scriptHosts[hostOf(e.URLKey())]
+}
