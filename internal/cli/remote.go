@@ -36,6 +36,8 @@ type remote struct {
 	url  string
 	dir  string
 	json bool
+
+	anonymous bool // its command needs no token
 }
 
 func (r *remote) addFlags(cmd *cobra.Command) {
@@ -82,7 +84,7 @@ func (r *remote) connectWith(cfg client.Config) (*client.Client, error) {
 		}
 		cfg.URLs, cfg.Token = info.API, info.Token
 	}
-	if cfg.Token == "" {
+	if cfg.Token == "" && !r.anonymous {
 		return nil, &failure{errors.New("FAIRSHARE_TOKEN is not set"), exitDenied,
 			"Set it to the token that the operator gave you, or name a cluster on this machine with --cluster DIR."}
 	}

@@ -19,7 +19,7 @@ const encryptedPrefix = "encrypted:"
 
 var errLocked = errors.New("the cluster's secret has changed, so this waits until the operator gives the coordinators the old one as FAIRSHARE_OLD_TOKEN")
 
-// A Cipher encrypts what tenants entrust to the ledger: crawls' headers, and webhooks' URLs and secrets.
+// A Cipher encrypts what tenants entrust to the ledger: crawls' headers, webhooks' URLs and secrets, and the client secrets for sign-in.
 // Its key comes from the cluster's secret, which neither the store nor a worker has.
 type Cipher struct {
 	Secret    string

@@ -517,6 +517,8 @@ type TenantRecord struct {
 	Limits        *TenantLimits          `protobuf:"bytes,2,opt,name=limits,proto3" json:"limits,omitempty"`
 	Version       int64                  `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"` // grows with each change of limits
 	Created       int64                  `protobuf:"varint,4,opt,name=created,proto3" json:"created,omitempty"`
+	SignIn        *SignIn                `protobuf:"bytes,5,opt,name=sign_in,json=signIn,proto3" json:"sign_in,omitempty"`
+	Deleted       int64                  `protobuf:"varint,6,opt,name=deleted,proto3" json:"deleted,omitempty"` // The record of a deleted tenant stays for good, without a token, so that its name is never used again.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -579,6 +581,162 @@ func (x *TenantRecord) GetCreated() int64 {
 	return 0
 }
 
+func (x *TenantRecord) GetSignIn() *SignIn {
+	if x != nil {
+		return x.SignIn
+	}
+	return nil
+}
+
+func (x *TenantRecord) GetDeleted() int64 {
+	if x != nil {
+		return x.Deleted
+	}
+	return 0
+}
+
+// SignIn is a tenant's OpenID Connect provider, and the roles that its groups give.
+type SignIn struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Id           string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"` // each change makes a new one
+	Issuer       string                 `protobuf:"bytes,2,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	ClientId     string                 `protobuf:"bytes,3,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	ClientSecret string                 `protobuf:"bytes,4,opt,name=client_secret,json=clientSecret,proto3" json:"client_secret,omitempty"`                                         // encrypted; empty for a client that has none
+	Roles        map[string]string      `protobuf:"bytes,5,rep,name=roles,proto3" json:"roles,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // an api.Role, by group
+	GroupsClaim  string                 `protobuf:"bytes,6,opt,name=groups_claim,json=groupsClaim,proto3" json:"groups_claim,omitempty"`
+	Scopes       []string               `protobuf:"bytes,7,rep,name=scopes,proto3" json:"scopes,omitempty"`
+	TokenHours   int64                  `protobuf:"varint,8,opt,name=token_hours,json=tokenHours,proto3" json:"token_hours,omitempty"`
+	ByOperator   bool                   `protobuf:"varint,9,opt,name=by_operator,json=byOperator,proto3" json:"by_operator,omitempty"` // who has set it
+	// What the provider's discovery document said.
+	AuthorizationUrl string `protobuf:"bytes,10,opt,name=authorization_url,json=authorizationUrl,proto3" json:"authorization_url,omitempty"`
+	TokenUrl         string `protobuf:"bytes,11,opt,name=token_url,json=tokenUrl,proto3" json:"token_url,omitempty"`
+	KeysUrl          string `protobuf:"bytes,12,opt,name=keys_url,json=keysUrl,proto3" json:"keys_url,omitempty"`
+	UserInfoUrl      string `protobuf:"bytes,13,opt,name=user_info_url,json=userInfoUrl,proto3" json:"user_info_url,omitempty"` // may be empty
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *SignIn) Reset() {
+	*x = SignIn{}
+	mi := &file_records_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignIn) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignIn) ProtoMessage() {}
+
+func (x *SignIn) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignIn.ProtoReflect.Descriptor instead.
+func (*SignIn) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SignIn) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *SignIn) GetIssuer() string {
+	if x != nil {
+		return x.Issuer
+	}
+	return ""
+}
+
+func (x *SignIn) GetClientId() string {
+	if x != nil {
+		return x.ClientId
+	}
+	return ""
+}
+
+func (x *SignIn) GetClientSecret() string {
+	if x != nil {
+		return x.ClientSecret
+	}
+	return ""
+}
+
+func (x *SignIn) GetRoles() map[string]string {
+	if x != nil {
+		return x.Roles
+	}
+	return nil
+}
+
+func (x *SignIn) GetGroupsClaim() string {
+	if x != nil {
+		return x.GroupsClaim
+	}
+	return ""
+}
+
+func (x *SignIn) GetScopes() []string {
+	if x != nil {
+		return x.Scopes
+	}
+	return nil
+}
+
+func (x *SignIn) GetTokenHours() int64 {
+	if x != nil {
+		return x.TokenHours
+	}
+	return 0
+}
+
+func (x *SignIn) GetByOperator() bool {
+	if x != nil {
+		return x.ByOperator
+	}
+	return false
+}
+
+func (x *SignIn) GetAuthorizationUrl() string {
+	if x != nil {
+		return x.AuthorizationUrl
+	}
+	return ""
+}
+
+func (x *SignIn) GetTokenUrl() string {
+	if x != nil {
+		return x.TokenUrl
+	}
+	return ""
+}
+
+func (x *SignIn) GetKeysUrl() string {
+	if x != nil {
+		return x.KeysUrl
+	}
+	return ""
+}
+
+func (x *SignIn) GetUserInfoUrl() string {
+	if x != nil {
+		return x.UserInfoUrl
+	}
+	return ""
+}
+
 // TokenRecord is a named token. A tenant's own is described by one without an id or a role, which is not stored.
 type TokenRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -590,13 +748,14 @@ type TokenRecord struct {
 	CreatedBy     string                 `protobuf:"bytes,6,opt,name=created_by,json=createdBy,proto3" json:"created_by,omitempty"`                // the name of a token
 	ExpiresUnixMs int64                  `protobuf:"varint,7,opt,name=expires_unix_ms,json=expiresUnixMs,proto3" json:"expires_unix_ms,omitempty"` // since nanoseconds end in 2262
 	Tenant        string                 `protobuf:"bytes,8,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	BySignIn      bool                   `protobuf:"varint,9,opt,name=by_sign_in,json=bySignIn,proto3" json:"by_sign_in,omitempty"` // the tenant's provider has vouched for its holder
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TokenRecord) Reset() {
 	*x = TokenRecord{}
-	mi := &file_records_proto_msgTypes[6]
+	mi := &file_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +767,7 @@ func (x *TokenRecord) String() string {
 func (*TokenRecord) ProtoMessage() {}
 
 func (x *TokenRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[6]
+	mi := &file_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +780,7 @@ func (x *TokenRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRecord.ProtoReflect.Descriptor instead.
 func (*TokenRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{6}
+	return file_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TokenRecord) GetId() string {
@@ -680,6 +839,13 @@ func (x *TokenRecord) GetTenant() string {
 	return ""
 }
 
+func (x *TokenRecord) GetBySignIn() bool {
+	if x != nil {
+		return x.BySignIn
+	}
+	return false
+}
+
 // TenantLimits that are absent bound nothing.
 type TenantLimits struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -698,7 +864,7 @@ type TenantLimits struct {
 
 func (x *TenantLimits) Reset() {
 	*x = TenantLimits{}
-	mi := &file_records_proto_msgTypes[7]
+	mi := &file_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +876,7 @@ func (x *TenantLimits) String() string {
 func (*TenantLimits) ProtoMessage() {}
 
 func (x *TenantLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[7]
+	mi := &file_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +889,7 @@ func (x *TenantLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantLimits.ProtoReflect.Descriptor instead.
 func (*TenantLimits) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{7}
+	return file_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TenantLimits) GetMaxRunning() int64 {
@@ -801,7 +967,7 @@ type LeaseRecord struct {
 
 func (x *LeaseRecord) Reset() {
 	*x = LeaseRecord{}
-	mi := &file_records_proto_msgTypes[8]
+	mi := &file_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +979,7 @@ func (x *LeaseRecord) String() string {
 func (*LeaseRecord) ProtoMessage() {}
 
 func (x *LeaseRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[8]
+	mi := &file_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +992,7 @@ func (x *LeaseRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRecord.ProtoReflect.Descriptor instead.
 func (*LeaseRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{8}
+	return file_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LeaseRecord) GetLease() *Lease {
@@ -867,7 +1033,7 @@ type LeaderRecord struct {
 
 func (x *LeaderRecord) Reset() {
 	*x = LeaderRecord{}
-	mi := &file_records_proto_msgTypes[9]
+	mi := &file_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +1045,7 @@ func (x *LeaderRecord) String() string {
 func (*LeaderRecord) ProtoMessage() {}
 
 func (x *LeaderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[9]
+	mi := &file_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +1058,7 @@ func (x *LeaderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderRecord.ProtoReflect.Descriptor instead.
 func (*LeaderRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{9}
+	return file_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LeaderRecord) GetAddress() string {
@@ -920,7 +1086,7 @@ type BackupRecord struct {
 
 func (x *BackupRecord) Reset() {
 	*x = BackupRecord{}
-	mi := &file_records_proto_msgTypes[10]
+	mi := &file_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1098,7 @@ func (x *BackupRecord) String() string {
 func (*BackupRecord) ProtoMessage() {}
 
 func (x *BackupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[10]
+	mi := &file_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1111,7 @@ func (x *BackupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRecord.ProtoReflect.Descriptor instead.
 func (*BackupRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{10}
+	return file_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BackupRecord) GetEpoch() int64 {
@@ -1015,7 +1181,7 @@ type Keyring struct {
 
 func (x *Keyring) Reset() {
 	*x = Keyring{}
-	mi := &file_records_proto_msgTypes[11]
+	mi := &file_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1193,7 @@ func (x *Keyring) String() string {
 func (*Keyring) ProtoMessage() {}
 
 func (x *Keyring) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[11]
+	mi := &file_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1206,7 @@ func (x *Keyring) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keyring.ProtoReflect.Descriptor instead.
 func (*Keyring) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{11}
+	return file_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Keyring) GetOperator() []byte {
@@ -1070,7 +1236,7 @@ type LedgerChanges struct {
 
 func (x *LedgerChanges) Reset() {
 	*x = LedgerChanges{}
-	mi := &file_records_proto_msgTypes[12]
+	mi := &file_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1248,7 @@ func (x *LedgerChanges) String() string {
 func (*LedgerChanges) ProtoMessage() {}
 
 func (x *LedgerChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[12]
+	mi := &file_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1261,7 @@ func (x *LedgerChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerChanges.ProtoReflect.Descriptor instead.
 func (*LedgerChanges) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{12}
+	return file_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LedgerChanges) GetName() string {
@@ -1137,7 +1303,7 @@ type LedgerChange struct {
 
 func (x *LedgerChange) Reset() {
 	*x = LedgerChange{}
-	mi := &file_records_proto_msgTypes[13]
+	mi := &file_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1315,7 @@ func (x *LedgerChange) String() string {
 func (*LedgerChange) ProtoMessage() {}
 
 func (x *LedgerChange) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[13]
+	mi := &file_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1328,7 @@ func (x *LedgerChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerChange.ProtoReflect.Descriptor instead.
 func (*LedgerChange) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{13}
+	return file_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LedgerChange) GetKey() string {
@@ -1198,7 +1364,7 @@ type Generations struct {
 
 func (x *Generations) Reset() {
 	*x = Generations{}
-	mi := &file_records_proto_msgTypes[14]
+	mi := &file_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1376,7 @@ func (x *Generations) String() string {
 func (*Generations) ProtoMessage() {}
 
 func (x *Generations) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[14]
+	mi := &file_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1389,7 @@ func (x *Generations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generations.ProtoReflect.Descriptor instead.
 func (*Generations) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{14}
+	return file_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Generations) GetCurrent() int64 {
@@ -1252,7 +1418,7 @@ type HostRecord struct {
 
 func (x *HostRecord) Reset() {
 	*x = HostRecord{}
-	mi := &file_records_proto_msgTypes[15]
+	mi := &file_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1430,7 @@ func (x *HostRecord) String() string {
 func (*HostRecord) ProtoMessage() {}
 
 func (x *HostRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[15]
+	mi := &file_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1443,7 @@ func (x *HostRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRecord.ProtoReflect.Descriptor instead.
 func (*HostRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{15}
+	return file_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HostRecord) GetDelayMs() int64 {
@@ -1318,7 +1484,7 @@ type HostNote struct {
 
 func (x *HostNote) Reset() {
 	*x = HostNote{}
-	mi := &file_records_proto_msgTypes[16]
+	mi := &file_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1496,7 @@ func (x *HostNote) String() string {
 func (*HostNote) ProtoMessage() {}
 
 func (x *HostNote) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[16]
+	mi := &file_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1509,7 @@ func (x *HostNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostNote.ProtoReflect.Descriptor instead.
 func (*HostNote) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{16}
+	return file_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HostNote) GetCrawlDelay() int64 {
@@ -1404,7 +1570,7 @@ type HostWidth struct {
 
 func (x *HostWidth) Reset() {
 	*x = HostWidth{}
-	mi := &file_records_proto_msgTypes[17]
+	mi := &file_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1582,7 @@ func (x *HostWidth) String() string {
 func (*HostWidth) ProtoMessage() {}
 
 func (x *HostWidth) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[17]
+	mi := &file_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1595,7 @@ func (x *HostWidth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostWidth.ProtoReflect.Descriptor instead.
 func (*HostWidth) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{17}
+	return file_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HostWidth) GetConnections() int32 {
@@ -1494,7 +1660,7 @@ type Embedder struct {
 
 func (x *Embedder) Reset() {
 	*x = Embedder{}
-	mi := &file_records_proto_msgTypes[18]
+	mi := &file_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1672,7 @@ func (x *Embedder) String() string {
 func (*Embedder) ProtoMessage() {}
 
 func (x *Embedder) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[18]
+	mi := &file_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1685,7 @@ func (x *Embedder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Embedder.ProtoReflect.Descriptor instead.
 func (*Embedder) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{18}
+	return file_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Embedder) GetDomain() uint32 {
@@ -1562,7 +1728,7 @@ type Retirement struct {
 
 func (x *Retirement) Reset() {
 	*x = Retirement{}
-	mi := &file_records_proto_msgTypes[19]
+	mi := &file_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1740,7 @@ func (x *Retirement) String() string {
 func (*Retirement) ProtoMessage() {}
 
 func (x *Retirement) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[19]
+	mi := &file_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1753,7 @@ func (x *Retirement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retirement.ProtoReflect.Descriptor instead.
 func (*Retirement) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{19}
+	return file_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Retirement) GetNewest() string {
@@ -1622,7 +1788,7 @@ type RetiredRetry struct {
 
 func (x *RetiredRetry) Reset() {
 	*x = RetiredRetry{}
-	mi := &file_records_proto_msgTypes[20]
+	mi := &file_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1800,7 @@ func (x *RetiredRetry) String() string {
 func (*RetiredRetry) ProtoMessage() {}
 
 func (x *RetiredRetry) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[20]
+	mi := &file_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1813,7 @@ func (x *RetiredRetry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredRetry.ProtoReflect.Descriptor instead.
 func (*RetiredRetry) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{20}
+	return file_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RetiredRetry) GetTenant() string {
@@ -1689,7 +1855,7 @@ type KeptCrawl struct {
 
 func (x *KeptCrawl) Reset() {
 	*x = KeptCrawl{}
-	mi := &file_records_proto_msgTypes[21]
+	mi := &file_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1867,7 @@ func (x *KeptCrawl) String() string {
 func (*KeptCrawl) ProtoMessage() {}
 
 func (x *KeptCrawl) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[21]
+	mi := &file_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1880,7 @@ func (x *KeptCrawl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptCrawl.ProtoReflect.Descriptor instead.
 func (*KeptCrawl) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{21}
+	return file_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *KeptCrawl) GetTenant() string {
@@ -1840,7 +2006,7 @@ type ErasureCheck struct {
 
 func (x *ErasureCheck) Reset() {
 	*x = ErasureCheck{}
-	mi := &file_records_proto_msgTypes[22]
+	mi := &file_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +2018,7 @@ func (x *ErasureCheck) String() string {
 func (*ErasureCheck) ProtoMessage() {}
 
 func (x *ErasureCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[22]
+	mi := &file_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +2031,7 @@ func (x *ErasureCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureCheck.ProtoReflect.Descriptor instead.
 func (*ErasureCheck) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{22}
+	return file_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ErasureCheck) GetEpoch() int64 {
@@ -1892,7 +2058,7 @@ type RetiredBytes struct {
 
 func (x *RetiredBytes) Reset() {
 	*x = RetiredBytes{}
-	mi := &file_records_proto_msgTypes[23]
+	mi := &file_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +2070,7 @@ func (x *RetiredBytes) String() string {
 func (*RetiredBytes) ProtoMessage() {}
 
 func (x *RetiredBytes) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[23]
+	mi := &file_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +2083,7 @@ func (x *RetiredBytes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredBytes.ProtoReflect.Descriptor instead.
 func (*RetiredBytes) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{23}
+	return file_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RetiredBytes) GetBytes() int64 {
@@ -1940,7 +2106,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_records_proto_msgTypes[24]
+	mi := &file_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2118,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[24]
+	mi := &file_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2131,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{24}
+	return file_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Deletion) GetTenant() string {
@@ -2010,7 +2176,7 @@ type RetiredCrawl struct {
 
 func (x *RetiredCrawl) Reset() {
 	*x = RetiredCrawl{}
-	mi := &file_records_proto_msgTypes[25]
+	mi := &file_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2188,7 @@ func (x *RetiredCrawl) String() string {
 func (*RetiredCrawl) ProtoMessage() {}
 
 func (x *RetiredCrawl) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[25]
+	mi := &file_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2201,7 @@ func (x *RetiredCrawl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredCrawl.ProtoReflect.Descriptor instead.
 func (*RetiredCrawl) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{25}
+	return file_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RetiredCrawl) GetRecord() *CrawlRecord {
@@ -2096,7 +2262,7 @@ type ScheduleRecord struct {
 
 func (x *ScheduleRecord) Reset() {
 	*x = ScheduleRecord{}
-	mi := &file_records_proto_msgTypes[26]
+	mi := &file_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +2274,7 @@ func (x *ScheduleRecord) String() string {
 func (*ScheduleRecord) ProtoMessage() {}
 
 func (x *ScheduleRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[26]
+	mi := &file_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +2287,7 @@ func (x *ScheduleRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleRecord.ProtoReflect.Descriptor instead.
 func (*ScheduleRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{26}
+	return file_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ScheduleRecord) GetTenant() string {
@@ -2231,7 +2397,7 @@ type SiteRecord struct {
 
 func (x *SiteRecord) Reset() {
 	*x = SiteRecord{}
-	mi := &file_records_proto_msgTypes[27]
+	mi := &file_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2243,7 +2409,7 @@ func (x *SiteRecord) String() string {
 func (*SiteRecord) ProtoMessage() {}
 
 func (x *SiteRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[27]
+	mi := &file_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2256,7 +2422,7 @@ func (x *SiteRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteRecord.ProtoReflect.Descriptor instead.
 func (*SiteRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{27}
+	return file_records_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SiteRecord) GetCollection() string {
@@ -2325,7 +2491,7 @@ type RunResult struct {
 
 func (x *RunResult) Reset() {
 	*x = RunResult{}
-	mi := &file_records_proto_msgTypes[28]
+	mi := &file_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2337,7 +2503,7 @@ func (x *RunResult) String() string {
 func (*RunResult) ProtoMessage() {}
 
 func (x *RunResult) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[28]
+	mi := &file_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2350,7 +2516,7 @@ func (x *RunResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunResult.ProtoReflect.Descriptor instead.
 func (*RunResult) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{28}
+	return file_records_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RunResult) GetCrawl() string {
@@ -2432,7 +2598,7 @@ type ScheduleRuns struct {
 
 func (x *ScheduleRuns) Reset() {
 	*x = ScheduleRuns{}
-	mi := &file_records_proto_msgTypes[29]
+	mi := &file_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2444,7 +2610,7 @@ func (x *ScheduleRuns) String() string {
 func (*ScheduleRuns) ProtoMessage() {}
 
 func (x *ScheduleRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[29]
+	mi := &file_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2457,7 +2623,7 @@ func (x *ScheduleRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleRuns.ProtoReflect.Descriptor instead.
 func (*ScheduleRuns) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{29}
+	return file_records_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ScheduleRuns) GetDue() int64 {
@@ -2554,7 +2720,7 @@ type Webhooks struct {
 
 func (x *Webhooks) Reset() {
 	*x = Webhooks{}
-	mi := &file_records_proto_msgTypes[30]
+	mi := &file_records_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2566,7 +2732,7 @@ func (x *Webhooks) String() string {
 func (*Webhooks) ProtoMessage() {}
 
 func (x *Webhooks) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[30]
+	mi := &file_records_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2579,7 +2745,7 @@ func (x *Webhooks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Webhooks.ProtoReflect.Descriptor instead.
 func (*Webhooks) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{30}
+	return file_records_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Webhooks) GetWebhooks() []*Webhook {
@@ -2603,7 +2769,7 @@ type Webhook struct {
 
 func (x *Webhook) Reset() {
 	*x = Webhook{}
-	mi := &file_records_proto_msgTypes[31]
+	mi := &file_records_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2615,7 +2781,7 @@ func (x *Webhook) String() string {
 func (*Webhook) ProtoMessage() {}
 
 func (x *Webhook) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[31]
+	mi := &file_records_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2628,7 +2794,7 @@ func (x *Webhook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Webhook.ProtoReflect.Descriptor instead.
 func (*Webhook) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{31}
+	return file_records_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Webhook) GetId() string {
@@ -2684,7 +2850,7 @@ type WebhookStatus struct {
 
 func (x *WebhookStatus) Reset() {
 	*x = WebhookStatus{}
-	mi := &file_records_proto_msgTypes[32]
+	mi := &file_records_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2696,7 +2862,7 @@ func (x *WebhookStatus) String() string {
 func (*WebhookStatus) ProtoMessage() {}
 
 func (x *WebhookStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[32]
+	mi := &file_records_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2709,7 +2875,7 @@ func (x *WebhookStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WebhookStatus.ProtoReflect.Descriptor instead.
 func (*WebhookStatus) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{32}
+	return file_records_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WebhookStatus) GetError() string {
@@ -2747,7 +2913,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_records_proto_msgTypes[33]
+	mi := &file_records_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2759,7 +2925,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[33]
+	mi := &file_records_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2772,7 +2938,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{33}
+	return file_records_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Event) GetWaiting() []string {
@@ -2864,7 +3030,7 @@ type EventBatch struct {
 
 func (x *EventBatch) Reset() {
 	*x = EventBatch{}
-	mi := &file_records_proto_msgTypes[34]
+	mi := &file_records_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2876,7 +3042,7 @@ func (x *EventBatch) String() string {
 func (*EventBatch) ProtoMessage() {}
 
 func (x *EventBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[34]
+	mi := &file_records_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2889,7 +3055,7 @@ func (x *EventBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventBatch.ProtoReflect.Descriptor instead.
 func (*EventBatch) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{34}
+	return file_records_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *EventBatch) GetTenant() string {
@@ -2922,7 +3088,7 @@ type Events struct {
 
 func (x *Events) Reset() {
 	*x = Events{}
-	mi := &file_records_proto_msgTypes[35]
+	mi := &file_records_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2934,7 +3100,7 @@ func (x *Events) String() string {
 func (*Events) ProtoMessage() {}
 
 func (x *Events) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[35]
+	mi := &file_records_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2947,7 +3113,7 @@ func (x *Events) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Events.ProtoReflect.Descriptor instead.
 func (*Events) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{35}
+	return file_records_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Events) GetEvents() []*Event {
@@ -3014,12 +3180,35 @@ const file_records_proto_rawDesc = "" +
 	"\adomains\x18\x8e\x02 \x01(\x03R\adomains\"=\n" +
 	"\rRequestRecord\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x16\n" +
-	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"\x96\x01\n" +
+	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"\xdc\x01\n" +
 	"\fTenantRecord\x12!\n" +
 	"\ftoken_sha256\x18\x01 \x01(\fR\vtokenSha256\x12/\n" +
 	"\x06limits\x18\x02 \x01(\v2\x17.fairshare.TenantLimitsR\x06limits\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x03R\aversion\x12\x18\n" +
-	"\acreated\x18\x04 \x01(\x03R\acreated\"\xd6\x01\n" +
+	"\acreated\x18\x04 \x01(\x03R\acreated\x12*\n" +
+	"\asign_in\x18\x05 \x01(\v2\x11.fairshare.SignInR\x06signIn\x12\x18\n" +
+	"\adeleted\x18\x06 \x01(\x03R\adeleted\"\xe6\x03\n" +
+	"\x06SignIn\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06issuer\x18\x02 \x01(\tR\x06issuer\x12\x1b\n" +
+	"\tclient_id\x18\x03 \x01(\tR\bclientId\x12#\n" +
+	"\rclient_secret\x18\x04 \x01(\tR\fclientSecret\x122\n" +
+	"\x05roles\x18\x05 \x03(\v2\x1c.fairshare.SignIn.RolesEntryR\x05roles\x12!\n" +
+	"\fgroups_claim\x18\x06 \x01(\tR\vgroupsClaim\x12\x16\n" +
+	"\x06scopes\x18\a \x03(\tR\x06scopes\x12\x1f\n" +
+	"\vtoken_hours\x18\b \x01(\x03R\n" +
+	"tokenHours\x12\x1f\n" +
+	"\vby_operator\x18\t \x01(\bR\n" +
+	"byOperator\x12+\n" +
+	"\x11authorization_url\x18\n" +
+	" \x01(\tR\x10authorizationUrl\x12\x1b\n" +
+	"\ttoken_url\x18\v \x01(\tR\btokenUrl\x12\x19\n" +
+	"\bkeys_url\x18\f \x01(\tR\akeysUrl\x12\"\n" +
+	"\ruser_info_url\x18\r \x01(\tR\vuserInfoUrl\x1a8\n" +
+	"\n" +
+	"RolesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf4\x01\n" +
 	"\vTokenRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12\x12\n" +
@@ -3029,7 +3218,9 @@ const file_records_proto_rawDesc = "" +
 	"\n" +
 	"created_by\x18\x06 \x01(\tR\tcreatedBy\x12&\n" +
 	"\x0fexpires_unix_ms\x18\a \x01(\x03R\rexpiresUnixMs\x12\x16\n" +
-	"\x06tenant\x18\b \x01(\tR\x06tenant\"\xe3\x03\n" +
+	"\x06tenant\x18\b \x01(\tR\x06tenant\x12\x1c\n" +
+	"\n" +
+	"by_sign_in\x18\t \x01(\bR\bbySignIn\"\xe3\x03\n" +
 	"\fTenantLimits\x12$\n" +
 	"\vmax_running\x18\x01 \x01(\x03H\x00R\n" +
 	"maxRunning\x88\x01\x01\x12\"\n" +
@@ -3259,7 +3450,7 @@ func file_records_proto_rawDescGZIP() []byte {
 	return file_records_proto_rawDescData
 }
 
-var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_records_proto_goTypes = []any{
 	(*CrawlRecord)(nil),    // 0: fairshare.CrawlRecord
 	(*Suspicion)(nil),      // 1: fairshare.Suspicion
@@ -3267,74 +3458,78 @@ var file_records_proto_goTypes = []any{
 	(*SeedListRecord)(nil), // 3: fairshare.SeedListRecord
 	(*RequestRecord)(nil),  // 4: fairshare.RequestRecord
 	(*TenantRecord)(nil),   // 5: fairshare.TenantRecord
-	(*TokenRecord)(nil),    // 6: fairshare.TokenRecord
-	(*TenantLimits)(nil),   // 7: fairshare.TenantLimits
-	(*LeaseRecord)(nil),    // 8: fairshare.LeaseRecord
-	(*LeaderRecord)(nil),   // 9: fairshare.LeaderRecord
-	(*BackupRecord)(nil),   // 10: fairshare.BackupRecord
-	(*Keyring)(nil),        // 11: fairshare.Keyring
-	(*LedgerChanges)(nil),  // 12: fairshare.LedgerChanges
-	(*LedgerChange)(nil),   // 13: fairshare.LedgerChange
-	(*Generations)(nil),    // 14: fairshare.Generations
-	(*HostRecord)(nil),     // 15: fairshare.HostRecord
-	(*HostNote)(nil),       // 16: fairshare.HostNote
-	(*HostWidth)(nil),      // 17: fairshare.HostWidth
-	(*Embedder)(nil),       // 18: fairshare.Embedder
-	(*Retirement)(nil),     // 19: fairshare.Retirement
-	(*RetiredRetry)(nil),   // 20: fairshare.RetiredRetry
-	(*KeptCrawl)(nil),      // 21: fairshare.KeptCrawl
-	(*ErasureCheck)(nil),   // 22: fairshare.ErasureCheck
-	(*RetiredBytes)(nil),   // 23: fairshare.RetiredBytes
-	(*Deletion)(nil),       // 24: fairshare.Deletion
-	(*RetiredCrawl)(nil),   // 25: fairshare.RetiredCrawl
-	(*ScheduleRecord)(nil), // 26: fairshare.ScheduleRecord
-	(*SiteRecord)(nil),     // 27: fairshare.SiteRecord
-	(*RunResult)(nil),      // 28: fairshare.RunResult
-	(*ScheduleRuns)(nil),   // 29: fairshare.ScheduleRuns
-	(*Webhooks)(nil),       // 30: fairshare.Webhooks
-	(*Webhook)(nil),        // 31: fairshare.Webhook
-	(*WebhookStatus)(nil),  // 32: fairshare.WebhookStatus
-	(*Event)(nil),          // 33: fairshare.Event
-	(*EventBatch)(nil),     // 34: fairshare.EventBatch
-	(*Events)(nil),         // 35: fairshare.Events
-	nil,                    // 36: fairshare.HostNote.RefusalsEntry
-	nil,                    // 37: fairshare.HostNote.ReadersEntry
-	(*SeedListRef)(nil),    // 38: fairshare.SeedListRef
-	(*Lease)(nil),          // 39: fairshare.Lease
-	(*RobotsRules)(nil),    // 40: fairshare.RobotsRules
-	(*Member)(nil),         // 41: fairshare.Member
-	(*Head)(nil),           // 42: fairshare.Head
-	(*SealedFile)(nil),     // 43: fairshare.SealedFile
-	(*Ref)(nil),            // 44: fairshare.Ref
+	(*SignIn)(nil),         // 6: fairshare.SignIn
+	(*TokenRecord)(nil),    // 7: fairshare.TokenRecord
+	(*TenantLimits)(nil),   // 8: fairshare.TenantLimits
+	(*LeaseRecord)(nil),    // 9: fairshare.LeaseRecord
+	(*LeaderRecord)(nil),   // 10: fairshare.LeaderRecord
+	(*BackupRecord)(nil),   // 11: fairshare.BackupRecord
+	(*Keyring)(nil),        // 12: fairshare.Keyring
+	(*LedgerChanges)(nil),  // 13: fairshare.LedgerChanges
+	(*LedgerChange)(nil),   // 14: fairshare.LedgerChange
+	(*Generations)(nil),    // 15: fairshare.Generations
+	(*HostRecord)(nil),     // 16: fairshare.HostRecord
+	(*HostNote)(nil),       // 17: fairshare.HostNote
+	(*HostWidth)(nil),      // 18: fairshare.HostWidth
+	(*Embedder)(nil),       // 19: fairshare.Embedder
+	(*Retirement)(nil),     // 20: fairshare.Retirement
+	(*RetiredRetry)(nil),   // 21: fairshare.RetiredRetry
+	(*KeptCrawl)(nil),      // 22: fairshare.KeptCrawl
+	(*ErasureCheck)(nil),   // 23: fairshare.ErasureCheck
+	(*RetiredBytes)(nil),   // 24: fairshare.RetiredBytes
+	(*Deletion)(nil),       // 25: fairshare.Deletion
+	(*RetiredCrawl)(nil),   // 26: fairshare.RetiredCrawl
+	(*ScheduleRecord)(nil), // 27: fairshare.ScheduleRecord
+	(*SiteRecord)(nil),     // 28: fairshare.SiteRecord
+	(*RunResult)(nil),      // 29: fairshare.RunResult
+	(*ScheduleRuns)(nil),   // 30: fairshare.ScheduleRuns
+	(*Webhooks)(nil),       // 31: fairshare.Webhooks
+	(*Webhook)(nil),        // 32: fairshare.Webhook
+	(*WebhookStatus)(nil),  // 33: fairshare.WebhookStatus
+	(*Event)(nil),          // 34: fairshare.Event
+	(*EventBatch)(nil),     // 35: fairshare.EventBatch
+	(*Events)(nil),         // 36: fairshare.Events
+	nil,                    // 37: fairshare.SignIn.RolesEntry
+	nil,                    // 38: fairshare.HostNote.RefusalsEntry
+	nil,                    // 39: fairshare.HostNote.ReadersEntry
+	(*SeedListRef)(nil),    // 40: fairshare.SeedListRef
+	(*Lease)(nil),          // 41: fairshare.Lease
+	(*RobotsRules)(nil),    // 42: fairshare.RobotsRules
+	(*Member)(nil),         // 43: fairshare.Member
+	(*Head)(nil),           // 44: fairshare.Head
+	(*SealedFile)(nil),     // 45: fairshare.SealedFile
+	(*Ref)(nil),            // 46: fairshare.Ref
 }
 var file_records_proto_depIdxs = []int32{
 	1,  // 0: fairshare.CrawlRecord.suspicion:type_name -> fairshare.Suspicion
-	38, // 1: fairshare.CrawlRecord.lists:type_name -> fairshare.SeedListRef
-	7,  // 2: fairshare.TenantRecord.limits:type_name -> fairshare.TenantLimits
-	39, // 3: fairshare.LeaseRecord.lease:type_name -> fairshare.Lease
-	13, // 4: fairshare.LedgerChanges.changes:type_name -> fairshare.LedgerChange
-	17, // 5: fairshare.HostNote.width:type_name -> fairshare.HostWidth
-	36, // 6: fairshare.HostNote.refusals:type_name -> fairshare.HostNote.RefusalsEntry
-	37, // 7: fairshare.HostNote.readers:type_name -> fairshare.HostNote.ReadersEntry
-	18, // 8: fairshare.HostWidth.embedders:type_name -> fairshare.Embedder
-	40, // 9: fairshare.HostWidth.robots:type_name -> fairshare.RobotsRules
-	41, // 10: fairshare.KeptCrawl.member:type_name -> fairshare.Member
-	0,  // 11: fairshare.RetiredCrawl.record:type_name -> fairshare.CrawlRecord
-	42, // 12: fairshare.RetiredCrawl.head:type_name -> fairshare.Head
-	43, // 13: fairshare.RetiredCrawl.files:type_name -> fairshare.SealedFile
-	21, // 14: fairshare.RetiredCrawl.kept:type_name -> fairshare.KeptCrawl
-	27, // 15: fairshare.ScheduleRecord.site:type_name -> fairshare.SiteRecord
-	28, // 16: fairshare.ScheduleRuns.ended:type_name -> fairshare.RunResult
-	28, // 17: fairshare.ScheduleRuns.good:type_name -> fairshare.RunResult
-	31, // 18: fairshare.Webhooks.webhooks:type_name -> fairshare.Webhook
-	44, // 19: fairshare.EventBatch.ref:type_name -> fairshare.Ref
-	44, // 20: fairshare.EventBatch.twin:type_name -> fairshare.Ref
-	33, // 21: fairshare.Events.events:type_name -> fairshare.Event
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	40, // 1: fairshare.CrawlRecord.lists:type_name -> fairshare.SeedListRef
+	8,  // 2: fairshare.TenantRecord.limits:type_name -> fairshare.TenantLimits
+	6,  // 3: fairshare.TenantRecord.sign_in:type_name -> fairshare.SignIn
+	37, // 4: fairshare.SignIn.roles:type_name -> fairshare.SignIn.RolesEntry
+	41, // 5: fairshare.LeaseRecord.lease:type_name -> fairshare.Lease
+	14, // 6: fairshare.LedgerChanges.changes:type_name -> fairshare.LedgerChange
+	18, // 7: fairshare.HostNote.width:type_name -> fairshare.HostWidth
+	38, // 8: fairshare.HostNote.refusals:type_name -> fairshare.HostNote.RefusalsEntry
+	39, // 9: fairshare.HostNote.readers:type_name -> fairshare.HostNote.ReadersEntry
+	19, // 10: fairshare.HostWidth.embedders:type_name -> fairshare.Embedder
+	42, // 11: fairshare.HostWidth.robots:type_name -> fairshare.RobotsRules
+	43, // 12: fairshare.KeptCrawl.member:type_name -> fairshare.Member
+	0,  // 13: fairshare.RetiredCrawl.record:type_name -> fairshare.CrawlRecord
+	44, // 14: fairshare.RetiredCrawl.head:type_name -> fairshare.Head
+	45, // 15: fairshare.RetiredCrawl.files:type_name -> fairshare.SealedFile
+	22, // 16: fairshare.RetiredCrawl.kept:type_name -> fairshare.KeptCrawl
+	28, // 17: fairshare.ScheduleRecord.site:type_name -> fairshare.SiteRecord
+	29, // 18: fairshare.ScheduleRuns.ended:type_name -> fairshare.RunResult
+	29, // 19: fairshare.ScheduleRuns.good:type_name -> fairshare.RunResult
+	32, // 20: fairshare.Webhooks.webhooks:type_name -> fairshare.Webhook
+	46, // 21: fairshare.EventBatch.ref:type_name -> fairshare.Ref
+	46, // 22: fairshare.EventBatch.twin:type_name -> fairshare.Ref
+	34, // 23: fairshare.Events.events:type_name -> fairshare.Event
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }
@@ -3345,14 +3540,14 @@ func file_records_proto_init() {
 	file_collection_proto_init()
 	file_head_proto_init()
 	file_ledger_proto_init()
-	file_records_proto_msgTypes[7].OneofWrappers = []any{}
+	file_records_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_records_proto_rawDesc), len(file_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   38,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

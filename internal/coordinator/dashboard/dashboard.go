@@ -13,6 +13,8 @@ package dashboard
 import (
 	"embed"
 	"net/http"
+
+	"github.com/harborlight/fairshare/internal/api"
 )
 
 //go:embed static
@@ -21,10 +23,13 @@ var files embed.FS
 const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
 
-// Register serves the dashboard at / and its files under /static/.
+// Register serves the dashboard at /, its files under /static/, and the page to which a provider sends whoever has signed in.
 func Register(mux *http.ServeMux) {
 	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) {
 		serve(w, r, "index.html")
+	})
+	mux.HandleFunc("GET "+api.SignInPage+"{tenant}", func(w http.ResponseWriter, r *http.Request) {
+		serve(w, r, "signedin.html")
 	})
 	mux.HandleFunc("GET /static/{name}", func(w http.ResponseWriter, r *http.Request) {
 		serve(w, r, r.PathValue("name"))

@@ -39,6 +39,7 @@ func mutationCases() map[string]mutationCase {
 		list       = "POST /v1/seed-lists http://a.test/"
 		upload     = "POST /v1/imports?collection=c&name=a.warc WARC/1.1"
 		host       = `PUT /v1/hosts/NAME.test {"delay_ms": 7, "connections": 1}`
+		signIn     = `PUT /v1/tenants/NAME/sign-in {"issuer": "http://login.test", "client_id": "first", "roles": {"staff": "reader"}}`
 		tenant     = `POST /v1/tenants {"name": "NAME-2"}`
 	)
 	type calls = []string
@@ -75,6 +76,8 @@ func mutationCases() map[string]mutationCase {
 		"delete-host":       {calls{host}, "DELETE /v1/hosts/NAME.test", calls{host}, `/v1/hosts/NAME.test "delay_ms":7`},
 		"create-tenant":     {nil, tenant, calls{"DELETE /v1/tenants/NAME-2/token"}, `/v1/tenants/NAME-2 "revoked":true`},
 		"update-tenant":     {nil, `PATCH /v1/tenants/NAME {"max_queued": 2}`, calls{`PATCH /v1/tenants/NAME {"max_queued": 3}`}, `/v1/tenants/NAME "max_queued":3`},
+		"set-sign-in":       {nil, signIn, calls{strings.Replace(signIn, "first", "second", 1)}, `/v1/tenants/NAME/sign-in "second"`},
+		"delete-sign-in":    {calls{signIn}, "DELETE /v1/tenants/NAME/sign-in", calls{signIn}, `/v1/tenants/NAME/sign-in "first"`},
 		"rotate-token":      {nil, "POST /v1/tenants/NAME/token", calls{"DELETE /v1/tenants/NAME/token"}, `/v1/tenants/NAME "revoked":true`},
 		"revoke-token":      {nil, "DELETE /v1/tenants/NAME/token", calls{"POST /v1/tenants/NAME/token"}, `/v1/tenants/NAME "revoked":false`},
 	}
@@ -140,7 +143,8 @@ func TestEveryChangingRouteTakesAKeyAndHasACase(t *testing.T) {
 		for method, op := range methods.(map[string]any) {
 			id := op.(map[string]any)["operationId"].(string)
 			_, hasCase := mutationCases()[id]
-			hasCase = hasCase || id == "retry-crawl" // It needs a site that fails, as in retry_test.go, and then is create-crawl.
+			hasCase = hasCase || id == "retry-crawl"    // It needs a site that fails, as in retry_test.go, and then is create-crawl.
+			hasCase = hasCase || id == "finish-sign-in" // It has no token, and is never repeated: see package signin.
 			changes, takesKey := method != "get" && !harmless.MatchString(id), strings.Contains(fmt.Sprint(op), "name:Idempotency-Key")
 			if takesKey != changes || hasCase != changes {
 				t.Errorf("%s: changes something: %t, takes a key: %t, has a case: %t", id, changes, takesKey, hasCase)

@@ -88,6 +88,8 @@ func TestNoRoleOfAnotherTenantFindsOrChangesAnything(t *testing.T) {
 					body := "{}"
 					if op.OperationID == "preview-exclusion" {
 						body = `{"pattern": "x"}`
+					} else if op.OperationID == "set-sign-in" {
+						body = `{"issuer": "http://login.test", "client_id": "c", "roles": {"staff": "admin"}}`
 					}
 					status, answer := o.call(role, method, path, body)
 					switch {

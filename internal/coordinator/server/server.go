@@ -31,6 +31,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/server/owned"
 	"github.com/harborlight/fairshare/internal/coordinator/server/reading"
 	"github.com/harborlight/fairshare/internal/coordinator/server/searching"
+	"github.com/harborlight/fairshare/internal/coordinator/server/signin"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/wait"
@@ -48,7 +49,7 @@ type Config struct {
 	Catalog  catalog.Catalog
 	Store    store.Store
 	Network  rpc.Network   // to the workers
-	Dialer   *fetch.Dialer // to webhooks
+	Dialer   *fetch.Dialer // to webhooks, and to the providers at which people sign in
 	Observer *monitor.Observer
 	Exports  *export.Exporter
 	PDFs     *pdftext.Reader // or nil
@@ -72,6 +73,7 @@ type Server struct {
 	Admin       *admin.Service
 	Search      *searching.Service
 
+	signIn *signin.Service
 	router httpapi.Config
 }
 
@@ -108,9 +110,13 @@ func New(cfg Config) *Server {
 		Ledger: cfg.Ledger, Catalog: cfg.Catalog, Owned: finder, Limiters: limiters, Archives: s.Reading,
 		Links: public.ReplayLinks{Origin: cfg.Public, Secret: cfg.Secret, OperatorToken: cfg.OperatorToken},
 	})
+	s.signIn = signin.New(signin.Config{
+		Ledger: cfg.Ledger, Dialer: cfg.Dialer, Secret: cfg.Secret, Limiters: limiters,
+		Tokens: httpapi.Tokens{Ledger: cfg.Ledger, Links: links, OperatorToken: cmp.Or(cfg.OperatorToken, cfg.Secret)},
+	})
 	s.router = httpapi.Config{
 		Ledger: cfg.Ledger, CheckContact: cfg.CheckContact, Limiters: limiters, Problems: problems, Crawls: s.Crawls, TenantOf: finder.TenantOf,
-		Authenticator: httpapi.Tokens{Ledger: cfg.Ledger, Links: links, OperatorToken: cmp.Or(cfg.OperatorToken, cfg.Secret)},
+		Authenticator: s.signIn,
 	}
 	return s
 }
@@ -125,6 +131,7 @@ func (s *Server) Handler(metrics *prometheus.Registry) http.Handler {
 	s.Collections.AddRoutes(r)
 	s.Search.AddRoutes(r)
 	s.Admin.AddRoutes(r)
+	s.signIn.AddRoutes(r)
 	r.HandleForOperator("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
 	r.HandleForOperator("GET /debug/pprof/", http.HandlerFunc(pprof.Index))
 	r.HandleForOperator("GET /debug/pprof/profile", http.HandlerFunc(pprof.Profile))

@@ -41,6 +41,9 @@ func TestEachCallIsRefusedToExactlyTheRolesBelowItsOwn(t *testing.T) {
 			for method, op := range methods.(map[string]any) {
 				call := strings.ToUpper(method) + " " + strings.NewReplacer("{", "", "}", "").Replace(path)
 				least := slices.Index(roles, op.(map[string]any)["x-role"].(string))
+				if call == "POST /v1/sign-in" || call == "GET /v1/tenants/name/sign-in/attempt" { // They are for those who have no token yet.
+					continue
+				}
 				if least < 1 && path != "/healthz" || least < 2 && method != "get" && !readsByPost.MatchString(call) || least < 3 && forAdmins.MatchString(call) && call != ownOnly {
 					t.Errorf("%s is open to %s", call, roles[least])
 				}

@@ -52,7 +52,7 @@ type Encrypter interface {
 	EncryptSpec(crawl.Spec) crawl.Spec
 }
 
-// A Secret stands for those of one crawl, of one schedule, or of one tenant's webhooks.
+// A Secret stands for those of one crawl, of one schedule, or of one tenant's webhooks or sign-in.
 type Secret struct {
 	kind, name string
 	Kept       string // as the ledger has it; empty for headers in the clear
@@ -76,6 +76,11 @@ func (s *Secrets) List() (all []Secret) {
 	for _, hook := range s.webhooks.byID {
 		all = append(all, Secret{keyWebhooks, hook.Tenant, hook.Url}, Secret{keyWebhooks, hook.Tenant, hook.Secret})
 	}
+	for name, tenant := range s.accounts.tenants {
+		if secret := tenant.SignIn.GetClientSecret(); secret != "" {
+			all = append(all, Secret{keyTenant, name, secret})
+		}
+	}
 	return all
 }
 
@@ -95,6 +100,11 @@ func (s *Secrets) Reencrypt(t *Tx, secret Secret, e Encrypter) {
 		}
 	case keySchedule:
 		s.reencryptSchedule(t, s.schedules.schedule(t, secret.name), e)
+	case keyTenant:
+		if record := proto.CloneOf(s.accounts.tenant(t, secret.name)); record.GetSignIn().GetClientSecret() != "" {
+			record.SignIn.ClientSecret = e.Reencrypt(record.SignIn.ClientSecret)
+			t.put(keyTenant+secret.name, record)
+		}
 	case keyWebhooks:
 		all := proto.CloneOf(&wire.Webhooks{Webhooks: s.webhooks.webhooksOf(t, secret.name)})
 		for _, hook := range all.Webhooks {

@@ -33,6 +33,10 @@ import (
 // when compressed.
 func Site(t testing.TB) (connectTo string) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/.well-known/openid-configuration" {
+			describeProvider(w, r)
+			return
+		}
 		var pages, page int
 		if _, err := fmt.Sscanf(r.URL.Path, "/%d/%d", &pages, &page); err != nil {
 			http.NotFound(w, r)

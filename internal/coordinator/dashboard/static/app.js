@@ -16,6 +16,7 @@ import { reportPage } from "./outputs.js";
 import { schedulePage, schedulesPage } from "./schedules.js";
 import { searchPage } from "./search.js";
 import { session } from "./session.js";
+import { institutionForm } from "./signin.js";
 import { newCrawlPage } from "./submit.js";
 import { tokensPage } from "./tokens.js";
 import { webhooksPage } from "./webhooks.js";
@@ -94,7 +95,8 @@ function signInPage(notice) {
     },
     field("Token", token, "Your admin or the cluster’s operator gives you one. After “fairshare up”, the operator’s own is in cluster.json."),
     field("Stay signed in on this computer", h("input", { type: "checkbox", name: "stay" })),
-    h("button", { class: "primary" }, "Sign in"))));
+    h("button", { class: "primary" }, "Sign in")),
+    institutionForm()));
   token.focus();
 }
 

@@ -86,7 +86,7 @@ function rotateToken({ name }, changed) {
   // A 409 says that a try took effect, and that its answer, with the token, was lost.
   const rotate = () => order("POST", path`/v1/tenants/${name}/token`).catch((problem) => (problem.status === 409 ? rotate() : Promise.reject(problem)));
   const submit = () => rotate().then(showToken).then(changed);
-  dialog({ title: `Give ${name} a new token?`, verb: "Make a new token", submit }, h("p", {}, "The old one stops working, and so do all of the tenant’s named tokens. Crawls carry on."));
+  dialog({ title: `Give ${name} a new token?`, verb: "Make a new token", submit }, h("p", {}, "The old one stops working, and so do all of the tenant’s named tokens, and any single sign-on that it has set up itself. Crawls carry on."));
 }
 
 function revokeToken({ name }, changed) {

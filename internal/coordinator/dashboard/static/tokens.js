@@ -4,6 +4,7 @@ import { create, order, path } from "./api.js";
 import { h } from "./dom.js";
 import * as format from "./format.js";
 import { copyField, dialog, field, select } from "./forms.js";
+import { signInCard } from "./signin.js";
 import { directory, empty, rowAction } from "./widgets.js";
 
 const roles = {
@@ -14,7 +15,7 @@ const roles = {
 
 const expiry = ({ expires_at: at }) => (!at ? "never" : new Date(at) > Date.now() ? format.date(at) : h("span", { class: "badge paused" }, "expired"));
 
-export function tokensPage(main, { signal }) {
+export function tokensPage(main, { me, signal }) {
   const refresh = directory(main, {
     title: "Tokens",
     add: { label: "Add token", open: () => addToken(refresh) },
@@ -29,6 +30,7 @@ export function tokensPage(main, { signal }) {
       { label: "Actions", class: "tools", cell: (token) => rowAction("Revoke", token.name, () => revoke(token, refresh)) },
     ],
   });
+  if (me.tenant !== "operator") main.append(signInCard(me, signal, refresh));
 }
 
 function addToken(changed) {

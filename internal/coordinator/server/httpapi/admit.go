@@ -35,7 +35,7 @@ type admissionKey struct{}
 // admit lets a call through once its caller is known and has a turn.
 func (router *Router) admit(rt Route) func(huma.Context, func(huma.Context)) {
 	return func(ctx huma.Context, next func(huma.Context)) {
-		if rt.Access == Anyone {
+		if rt.Access == Anyone && !rt.Accepts.has(ProviderAnswer) {
 			next(ctx)
 			return
 		}

@@ -31,6 +31,8 @@ const (
 	Password
 	// ReadToken is a token that opens only the records of the crawl in the path.
 	ReadToken
+	// ProviderAnswer is what a tenant's OpenID Connect provider has answered, in the body. A route that accepts it accepts no token.
+	ProviderAnswer
 )
 
 func (p Proofs) has(proof Proofs) bool { return p&proof != 0 }

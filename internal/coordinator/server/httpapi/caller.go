@@ -34,6 +34,11 @@ func ReaderOf(tenant string, consistency ledger.Consistency) Caller {
 // ReaderOfAll is ReaderOf for the crawls of every tenant.
 func ReaderOfAll() Caller { return Caller{Operator: true, Call: ledger.ReadOnly()} }
 
+// SignedIn returns a caller for whom a tenant's provider has vouched, and who has no token yet.
+func SignedIn(tenant, name string, role api.Role) Caller {
+	return Caller{Tenant: tenant, Name: name, Role: role, Call: ledger.ReadOnly()}
+}
+
 // ActingFor returns the caller as a member of a tenant, under that tenant's limits. Its changes are still checked against its own token and key.
 func (c Caller) ActingFor(tenant string) Caller {
 	return Caller{Tenant: tenant, Role: c.Role, Name: c.Name, Consistency: c.Consistency, Call: c.Call}

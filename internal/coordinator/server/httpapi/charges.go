@@ -26,6 +26,12 @@ func (ls *Limiters) RunCheck(ctx context.Context, caller Caller, check func() er
 	return ls.RunCharged(ctx, caller, checks, check)
 }
 
+// Enter waits for a tenant's turn at some work that takes no CPU. The work must end with a call of leave.
+func (ls *Limiters) Enter(ctx context.Context, tenant string, kind CallKind) (leave func(), _ error) {
+	limiter := ls.of(tenant, kind)
+	return limiter.leave, limiter.enter(ctx)
+}
+
 // RunCharged does some work once its tenant has paid for the earlier work of that kind, and charges for its time.
 func (ls *Limiters) RunCharged(ctx context.Context, caller Caller, kind CallKind, work func() error) error {
 	if caller.Operator {

@@ -29,6 +29,7 @@ const (
 	Searches
 	Counts       // not calls, but the leader's counting of changed pages
 	links        // downloads by a link, which may have leaked
+	SignIns      // not calls, but the questions to the tenant's provider that they lead to
 	largeBodies  // not calls, but their bodies, while those are in memory
 	decodings    // and while they are decoded
 	recordReads  // not calls, but their reads of ended crawls from the store
@@ -91,6 +92,8 @@ func (k CallKind) bounds() bounds {
 		return bounds{running: 4, perSecond: 2500, burst: 50_000}
 	case Counts: // a quarter of a core
 		return bounds{perSecond: 1250, burst: 50_000}
+	case SignIns:
+		return bounds{running: 32, perSecond: 50, burst: 1000}
 	case previews:
 		return bounds{running: 1, perSecond: 2, burst: 20}
 	default:
