@@ -24,7 +24,7 @@ func TestAnAdminSetsUpSingleSignOnAndPeopleSignInWithIt(t *testing.T) {
 	needChromium(t)
 	providers, connectTo := localtest.StartProviders(t)
 	provider, cluster := providers.Add(t, "login"), localtest.StartWith(t, connectTo)
-	const tenant = "Bücherei #1 <b>"
+	const tenant = "Bücherei #1 (Q&A's) <b>"
 	b := browse(t, cluster.URL)
 	b.signIn(cluster.Tenant(t, tenant))
 	b.press("Tokens")
@@ -37,6 +37,11 @@ func TestAnAdminSetsUpSingleSignOnAndPeopleSignInWithIt(t *testing.T) {
 	b.press("Save")
 	b.sees("People sign in at")
 	b.look("sign-on")
+	shown, err := cluster.Operator.SignIn(t.Context(), tenant)
+	if err != nil {
+		t.Fatal(err)
+	}
+	b.sees(shown.RedirectURI)
 	b.press("Sign out")
 
 	provider.Expect("eve", "choir")

@@ -14,7 +14,7 @@ func TestEveryCallRefusesAParameterThatItDoesNotKnow(t *testing.T) {
 	calls := []string{"GET /v1/crawls?state=running&state=finished", "GET /v1/crawls?name=100%", "GET /v1/crawls?limit=1;state=paused"}
 	for path, methods := range operator.want(200, "GET /openapi.json", "").json["paths"].(map[string]any) {
 		for method := range methods.(map[string]any) {
-			if strings.HasPrefix(path, "/v1/") {
+			if strings.HasPrefix(path, "/v1/") && path != "/v1/sign-in" { // That takes no token, and its proof is checked first.
 				calls = append(calls, strings.ToUpper(method)+" "+regexp.MustCompile(`{\w+}`).ReplaceAllString(path, "x")+"?colour=red")
 			}
 		}

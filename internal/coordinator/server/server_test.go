@@ -209,12 +209,13 @@ func TestNoRouteServesAStrangerOrAnotherTenant(t *testing.T) {
 	cluster, operator := start(t)
 	owner, neighbour := operator.as(cluster.Tenant(t, "owner")), operator.as(cluster.Tenant(t, "neighbour"))
 	path := owner.submit(endless)
+	owner.want(200, "PUT /v1/tenants/owner/sign-in", `{"issuer": "http://login.test", "client_id": "c", "roles": {"staff": "admin"}}`)
 	fill := strings.NewReplacer("/v1/crawls/{id}", path, "{name}", "owner", "{host}", "a.test")
 
 	calls := []string{"GET /metrics", "GET /debug/pprof/", "GET /debug/pprof/heap", "GET /debug/pprof/profile", "GET /debug/pprof/trace"}
 	for template, item := range operator.as("").want(200, "GET /openapi.json", "").json["paths"].(map[string]any) {
 		for method := range item.(map[string]any) {
-			if template != "/healthz" {
+			if template != "/healthz" && template != "/v1/tenants/{name}/sign-in/attempt" {
 				calls = append(calls, strings.ToUpper(method)+" "+fill.Replace(template))
 			}
 		}
@@ -228,6 +229,8 @@ func TestNoRouteServesAStrangerOrAnotherTenant(t *testing.T) {
 		switch {
 		case strings.HasSuffix(call, "/exclusion-preview"):
 			neighbour.want(404, call, `{"pattern": "."}`)
+		case strings.HasSuffix(call, "/owner/sign-in"):
+			neighbour.want(404, call, `{"issuer": "http://login.test", "client_id": "c", "roles": {"staff": "admin"}}`)
 		case strings.Contains(call, path):
 			neighbour.want(404, call, "{}")
 		case slices.ContainsFunc([]string{"/v1/tenants", "/v1/hosts", "/v1/cluster", "/metrics", "/debug"},

@@ -35,7 +35,7 @@ export const institutionForm = () => more("Sign in with your institution’s acc
 
 const roles = { reader: "Groups of readers", curator: "Groups of curators", admin: "Groups of admins" };
 const groupsOf = (signIn, role) => Object.keys(signIn?.roles ?? {}).filter((group) => signIn.roles[group] === role);
-const pageOf = (tenant) => location.origin + path`/sign-in/${tenant}`;
+const pageOf = (tenant) => location.origin + path`/sign-in/${tenant}`.replace(/[!'()*]/g, (c) => `%${c.charCodeAt(0).toString(16).toUpperCase()}`);
 
 // signInCard shows the provider of the admin's own tenant.
 export function signInCard({ tenant }, signal, changed) {

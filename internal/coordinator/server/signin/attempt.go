@@ -53,8 +53,11 @@ func (r refusal) Unwrap() error { return httpapi.ErrUnauthorized }
 
 func refuse(format string, args ...any) error { return refusal(fmt.Sprintf(format, args...)) }
 
-// page returns the URL to which the tenant's provider answers.
-func (in *TenantPath) page() string { return in.Origin() + api.SignInPage + url.PathEscape(in.Name) }
+// page returns the URL to which the tenant's provider answers. Providers compare it letter by letter, so
+// the dashboard escapes the name in the same way: all but letters, digits and "-._~".
+func (in *TenantPath) page() string {
+	return in.Origin() + api.SignInPage + strings.ReplaceAll(url.QueryEscape(in.Name), "+", "%20")
+}
 
 func (s *Service) sealer() cipher.AEAD {
 	// None of these can fail with a key of this length.
