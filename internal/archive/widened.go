@@ -105,11 +105,16 @@ func (x *Index) eachNeeded(ctx context.Context, source Source, need *wire.Need, 
 
 // Texts returns what a Decoder finds in the start of a response, or nothing if that is neither text nor a redirect.
 func (r *Records) Texts(crawl string, e *index.Entry, decode Decoder) ([]string, error) {
-	kind := strings.ToLower(e.MIME)
-	if e.Status/100 != 3 && !slices.ContainsFunc([]string{"text/", "xml", "json", "script", "mpegurl"}, func(part string) bool { return strings.Contains(kind, part) }) {
+	if !MayNameURLs(e) {
 		return nil, nil
 	}
 	return r.textsAt(e.Payload(crawl), decode)
+}
+
+// MayNameURLs reports whether an entry is of a redirect, or of some kind of text.
+func MayNameURLs(e *index.Entry) bool {
+	kind := strings.ToLower(e.MIME)
+	return e.Status/100 == 3 || slices.ContainsFunc([]string{"text/", "xml", "json", "script", "mpegurl"}, func(part string) bool { return strings.Contains(kind, part) })
 }
 
 // Targets returns what a Decoder finds in a response's own header, or nil if that cannot be read.

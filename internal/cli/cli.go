@@ -105,7 +105,7 @@ func newRoot() *cobra.Command {
 		root.AddCommand(commands...)
 	}
 	group("Crawls:", crawlCommand(), listCommand(), statusCommand(), partitionsCommand(), addSeedsCommand(), setCommand(), downloadCommand(), shareCommand(), reportCommand(), pywbCommand(),
-		suspendCommand(), resumeCommand(), cancelCommand(), retryCommand(), verifyCommand(), deleteCommand(), watchCommand(), scheduleCommand(), webhookCommand(), tokenCommand(),
+		suspendCommand(), resumeCommand(), cancelCommand(), reviewCommand(), retryCommand(), verifyCommand(), deleteCommand(), watchCommand(), scheduleCommand(), webhookCommand(), tokenCommand(),
 		loginCommand(), signInCommand())
 	group("Collections:", collectionCommand(), searchCommand(), changesCommand(), diffCommand(), saveCommand(), importCommand(), blockCommand(), releaseCommand())
 	group("Running a cluster:", demoCommand(), upCommand(),

@@ -240,19 +240,21 @@ func addConnectionFlags(cmd *cobra.Command, verify, keepAlive **bool) {
 func retryCommand() *cobra.Command {
 	var patch api.CrawlPatch
 	cmd := &cobra.Command{
-		Use: "retry ID", Short: "Make a new crawl of the URLs that failed, were cut short or got an error that may pass", Args: cobra.ExactArgs(1),
+		Use: "retry ID [URL...]", Short: "Make a new crawl of the URLs that failed, were cut short or got an error that may pass", Args: cobra.MinimumNArgs(1),
 		Long: `Make a new crawl of the URLs of an ended one that failed, were cut short or got an error that may pass.
+
+Given URLs, it takes just those, even after a 404. 'fairshare review' lists the ones that pages lack.
 
 It also fetches the pages that only those link to. It has the old crawl's settings,
 apart from those given here. 'fairshare download --wait' follows it.`,
-		Example: "  fairshare retry ID --max-body 4GiB",
+		Example: "  fairshare retry ID --max-body 4GiB\n  fairshare retry ID https://example.org/site.css",
 	}
 	addPaceFlags(cmd, &patch.Name, &patch.Weight, &patch.Limits, &patch.Politeness)
 	addConnectionFlags(cmd, &patch.VerifyTLS, &patch.KeepAlive)
 	cmd.Flags().Var(countLimit(&patch.Scope.MaxDepth), "max-depth", maxDepthUsage)
 	cmd.Flags().BoolP("detach", "d", false, "print the retry's id, and do not wait for it; retry always does so")
 	return withCall(cmd, func(ctx context.Context, c *client.Client, args []string) (api.Crawl, error) {
-		return c.RetryCrawl(ctx, args[0], patch)
+		return c.RetryCrawl(ctx, args[0], patch, args[1:]...)
 	}, func(w io.Writer, c api.Crawl) { row(w, c.ID) })
 }
 

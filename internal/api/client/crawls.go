@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -24,9 +25,19 @@ func (c *Client) CreateCrawl(ctx context.Context, r api.CrawlRequest) (api.Crawl
 }
 
 // RetryCrawl makes one crawl of the URLs that went wrong in another, with the patch applied to that one's settings.
-func (c *Client) RetryCrawl(ctx context.Context, id string, patch api.CrawlPatch) (api.Crawl, error) {
+// Given some URLs, it takes just those.
+func (c *Client) RetryCrawl(ctx context.Context, id string, patch api.CrawlPatch, urls ...string) (api.Crawl, error) {
+	body := api.RetryRequest{CrawlPatch: patch}
+	if len(urls) > 0 {
+		body.URLs = urls
+	}
 	// The coordinator reads the crawl's whole index.
-	return call[api.Crawl](ctx, c, request{method: http.MethodPost, path: crawlPath(id) + "/retry", header: newKey(), body: patch, extraTime: time.Hour})
+	return call[api.Crawl](ctx, c, request{method: http.MethodPost, path: crawlPath(id) + "/retry", header: newKey(), body: body, extraTime: time.Hour})
+}
+
+// Problems lists the missing files that spoil most of a crawl's pages.
+func (c *Client) Problems(ctx context.Context, id string, limit int) (api.MissingFileList, error) {
+	return call[api.MissingFileList](ctx, c, request{method: http.MethodGet, path: fmt.Sprintf("%s/problems?limit=%d", crawlPath(id), limit), extraTime: time.Hour})
 }
 
 // A seedText has one URL a line, and may be gzipped.

@@ -333,12 +333,12 @@ func (r *Reader) LaterRuns(ctx context.Context, seed *index.Entry) (ids []string
 
 // Mended returns the capture by which a later run has made up for an embed that was saved with an error. Its page should be replayed with that.
 func (r *Reader) Mended(ctx context.Context, bad *Capture, filter Filter) (_ Capture, found bool, _ error) {
-	if !bad.IsEmbed() || !bad.IsError() && bad.Truncated == "" {
+	if !bad.IsEmbed() || !bad.IsError() && bad.Truncated == "" && bad.Worth() != index.Doubtful {
 		return Capture{}, false, nil
 	}
 	seen := 0
 	for c, err := range r.Scan(ctx, bad.Key, spanOf(bad.ReplayURL()).until, false) {
-		if err == nil && c.Name() == bad.Name() && !c.IsError() && c.Truncated == "" {
+		if err == nil && c.Name() == bad.Name() && !c.IsError() && c.Truncated == "" && (bad.Worth() != index.Doubtful || !c.IsHTML()) {
 			found, err = filter.keeps(&c)
 		}
 		if seen++; err != nil || found || seen > lastRun {

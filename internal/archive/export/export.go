@@ -54,6 +54,8 @@ type Crawl struct {
 	Version    int64          // the length of its WARC
 	Source     archive.Source // gives that version or a later one
 
+	Retry crawl.Retry
+
 	Retried      bool          // its CDXJ, also in a WACZ, leaves out the records that a retry replaces
 	Exact        bool          // the lines of its lookups have their exact timestamps
 	Deduplicated bool          // it may have revisits
@@ -116,6 +118,9 @@ type sizes struct {
 	mainPages  int   // in a WACZ's first list of pages
 	largeURLs  int64 // an output of more is large,
 	largeBytes int64 // unless it is a WACZ, which goes by these
+
+	reviewPages int64 // are read at most for a list of problems
+	reviewBytes int   // of memory for its missing files, again for the others, and again for their references
 }
 
 // New returns an Exporter.
@@ -124,7 +129,7 @@ func New(s store.Store) *Exporter {
 	return &Exporter{
 		store: s, index: archive.NewIndex(s, indexCacheBytes), views: newViews(indexCacheBytes), layouts: lru.New(layoutCacheBytes),
 		pacer: newPacer(runtime.GOMAXPROCS(0)), building: newFairLimit(3, 12).withFirsts(), release: crc32.ChecksumIEEE(fmt.Append(nil, program)),
-		sizes:   sizes{chunkBytes: 256 << 10, keptBytes: 4 << 20, mainPages: 10_000, largeURLs: 100_000, largeBytes: 256 << 20},
+		sizes:   sizes{chunkBytes: 256 << 10, keptBytes: 4 << 20, mainPages: 10_000, largeURLs: 100_000, largeBytes: 256 << 20, reviewPages: 20_000, reviewBytes: 16 << 20},
 		hashing: newFairLimit(4, 12).withFirsts(), builds: map[layoutKey]*build{}, byTenant: map[string]int{},
 	}
 }

@@ -145,6 +145,11 @@ func (e *Exporter) EachToRetry(ctx context.Context, c Crawl, see func(*index.Ent
 	return e.each(ctx, c, (*index.Entry).NeedsRetry, see)
 }
 
+// EachAmong calls see with the entries of some URLs.
+func (e *Exporter) EachAmong(ctx context.Context, c Crawl, urls map[string]bool, see func(*index.Entry) error) error {
+	return e.each(ctx, c, func(e *index.Entry) bool { return urls[e.URL] && !e.IsRobots() }, see)
+}
+
 // EachSeed calls see with the entry of each URL that was asked for as a seed, or as a seed's target.
 func (e *Exporter) EachSeed(ctx context.Context, c Crawl, see func(*index.Entry) error) error {
 	return e.each(ctx, c, func(e *index.Entry) bool { return crawl.Entry{Path: e.Hops}.IsSeed() }, see)

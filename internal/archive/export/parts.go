@@ -85,7 +85,7 @@ func (j job) shiftedRows(i int, from string) index.Rows {
 			var shifted []index.Row
 			for n := 0; err == nil && n < len(rows); n++ {
 				e, replaced := index.Decode(rows[n].Value), false
-				if replaced, err = j.isReplaced(&e, j.parts[i+1:]); !replaced {
+				if replaced, err = j.isReplaced(&e, &p, j.parts[i+1:]); !replaced {
 					e.Offset += p.start
 					shifted = append(shifted, index.Row{Key: shiftKey(rows[n].Key, p.start), Value: string(e.Append(nil))})
 				}
@@ -103,13 +103,13 @@ func (j job) shiftedRows(i int, from string) index.Rows {
 
 // isReplaced reports whether a response went wrong, and a later part has one that is no worse, and no refusal. A replay tool
 // prefers the capture that is nearest in time, so links would otherwise lead to the broken one.
-func (j job) isReplaced(e *index.Entry, later []crawlPart) (bool, error) {
-	if !e.NeedsRetry() || e.Failure != "" {
+func (j job) isReplaced(e *index.Entry, own *crawlPart, later []crawlPart) (bool, error) {
+	if len(later) == 0 || whyMissing(own.asFound(new(*e))) == "" || e.Failure != "" {
 		return false, nil
 	}
 	for _, p := range later {
 		again, err := p.view.Find(j.ctx, e.Name())
-		if err != nil || again.StandsFor(e) && again.Worth() > index.Refused {
+		if err != nil || p.asFound(&again).StandsFor(e) && again.Worth() > index.Refused {
 			return true, err
 		}
 	}

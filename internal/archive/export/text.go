@@ -125,6 +125,7 @@ type piece struct {
 
 	resolved *resolved // in place of bytes, from findOriginals
 	plan     *plan     // likewise, from makePlan
+	problems *Problems // likewise, from findProblems
 }
 
 func memoryOf(pieces []piece) (bytes int64) {

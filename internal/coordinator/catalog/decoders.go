@@ -4,10 +4,8 @@ package catalog
 
 import (
 	"github.com/harborlight/fairshare/internal/archive"
-	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/web/embeds"
 	"github.com/harborlight/fairshare/internal/web/fetch"
-	"github.com/harborlight/fairshare/internal/web/links"
 )
 
 func decodeTexts(response []byte, limit int) []string {
@@ -24,17 +22,5 @@ func decodeNames(url string) archive.Decoder {
 
 // DecodeEmbeds finds what the response from a URL embeds, or redirects to.
 func DecodeEmbeds(url string) archive.Decoder {
-	return func(response []byte, limit int) (urls []string) {
-		status, header, body := fetch.ParseSaved(response, limit)
-		if target, err := weburl.Resolve(url, header.Get("Location")); err == nil && status/100 == 3 {
-			return []string{target}
-		}
-		doc := links.Document{URL: url, ContentType: header.Get("Content-Type"), Body: body, Unrendered: true, Proceed: func() bool { return limit > 0 }}
-		new(links.Finder).Find(doc, func(url []byte, hop crawl.Hop) {
-			if limit -= len(url); hop != crawl.HopLink && limit > 0 && len(url) <= crawl.MaxURLBytes {
-				urls = append(urls, string(url))
-			}
-		})
-		return urls
-	}
+	return func(response []byte, limit int) []string { return embeds.Of(url, response, limit) }
 }

@@ -11,6 +11,7 @@ import { filesDone, filesOf } from "./imports.js";
 import { metadataFacts } from "./metadata.js";
 import { activityCards, chooseDownload, download, skipCard } from "./outputs.js";
 import { outsideCard } from "./outside.js";
+import { problemCard } from "./problems.js";
 import { scheduleCrawl } from "./repeat.js";
 import { inWords } from "./settings.js";
 import { describeCrawl, editCrawl, retryCrawl } from "./submit.js";
@@ -70,7 +71,8 @@ export function crawlPage(main, { me, id, signal }) {
     index: indexOfCrawl(id), lacks: "This crawl has not saved that URL. The crawl log names the URLs that failed.",
     actionsOf: (capture) => captureActions(me, hasEnded(crawl) ? collection : null, { ...capture, crawl: id }),
   });
-  const layout = [head, alert, top, charts, activityCards(id, signal), h("div", { class: "columns" }, h("div", { class: "stack" }, find, leftOut, exclusions), details)];
+  const [problems, showProblems] = problemCard(act, signal);
+  const layout = [head, alert, top, problems, charts, activityCards(id, signal), h("div", { class: "columns" }, h("div", { class: "stack" }, find, leftOut, exclusions), details)];
 
   // offered has the actions that suit the crawl's state, and that the token's role allows.
   function offered() {
@@ -95,6 +97,7 @@ export function crawlPage(main, { me, id, signal }) {
     render(head, header(crawl, me, can));
     render(top, overview(crawl, pace(history), can), retryNotice(crawl), retriedNotice(crawl), warningCard(crawl, can));
     render(charts, crawl.state === "running" && chartCards(history));
+    showProblems(crawl, mayAddTo(collection, me));
     showExclusions(crawl, Boolean(can.edit));
     render(leftOut, showOutside(crawl, mayAddTo(collection, me)), skipCard(crawl));
     render(details, aboutCard(crawl, collection, me, can), crawl.import ? card("Source", h("code", {}, crawl.seeds[0])) : [settingsCard(crawl, can), seedCard(crawl)]);

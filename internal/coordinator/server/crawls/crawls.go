@@ -43,7 +43,7 @@ func (s *Service) addCrawlRoutes(r *httpapi.Router) {
 		Key: httpapi.KeptByHandler, Work: httpapi.IndexScan,
 		Summary: "Make a new crawl of the URLs of an ended one that failed, were cut short or got an error that may pass",
 		Details: "It has the old crawl's settings, apart from those in the body, and follows links to the pages that the old one lacks. " +
-			"It is refused with 409 if there are no such URLs."}, s.retryCrawl)
+			"It is refused with 409 if there are no such URLs. With urls in the body, it takes just those, even after a 404."}, s.retryCrawl)
 	httpapi.Add(r, httpapi.Route{ID: "list-partitions", Method: http.MethodGet, Path: "/v1/crawls/{id}/partitions", Access: httpapi.Reader,
 		Shows:   httpapi.ShowsTopic(rules.TopicCrawls),
 		Summary: "Show which worker holds a crawl, and under which fencing token. A divided crawl lists its root, and then its parts"}, s.listPartitions)

@@ -17,24 +17,24 @@ import (
 
 type retryInput struct {
 	httpapi.CrawlPath
-	Body *api.CrawlPatch
+	Body *api.RetryRequest
 }
 
 func (s *Service) retryCrawl(ctx context.Context, caller httpapi.Caller, in *retryInput) (*httpapi.Created[api.Crawl], error) {
-	patch := *cmp.Or(in.Body, new(api.CrawlPatch))
-	if err := s.cfg.Limiters.RunCheck(ctx, caller, func() error { return checkPatch(patch) }); err != nil {
+	request := *cmp.Or(in.Body, new(api.RetryRequest))
+	if err := s.cfg.Limiters.RunCheck(ctx, caller, func() error { return checkPatch(request.CrawlPatch) }); err != nil {
 		return nil, err
 	}
 	var c api.Crawl
 	err := s.cfg.Limiters.RunCharged(ctx, caller, httpapi.UploadWork, func() (err error) {
-		c, err = s.RetryCrawl(ctx, caller, in.ID, patch, caller.Key)
+		c, err = s.RetryCrawl(ctx, caller, in.ID, request, caller.Key)
 		return err
 	})
 	return &httpapi.Created[api.Crawl]{Location: "/v1/crawls/" + c.ID, Body: c}, err
 }
 
-// RetryCrawl makes a crawl of the URLs that went wrong in one that has ended. It belongs to the same tenant.
-func (s *Service) RetryCrawl(ctx context.Context, caller httpapi.Caller, id string, patch api.CrawlPatch, idempotencyKey string) (api.Crawl, error) {
+// RetryCrawl makes a crawl of the URLs that went wrong in one that has ended, or of those that the request names. It belongs to the same tenant.
+func (s *Service) RetryCrawl(ctx context.Context, caller httpapi.Caller, id string, request api.RetryRequest, idempotencyKey string) (api.Crawl, error) {
 	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
 	defer cancel()
 	if idempotencyKey != "" {
@@ -55,7 +55,11 @@ func (s *Service) RetryCrawl(ctx context.Context, caller httpapi.Caller, id stri
 	if old.Spec.IsImport() {
 		return api.Crawl{}, rules.ErrImport
 	}
-	spec, plan, err := s.planRetry(ctx, caller.Consistency, old)
+	choice, err := parseChoice(request.URLs)
+	if err != nil {
+		return api.Crawl{}, err
+	}
+	spec, plan, err := s.planRetry(ctx, caller.Consistency, old, choice)
 	if err != nil {
 		return api.Crawl{}, err
 	}
@@ -64,7 +68,7 @@ func (s *Service) RetryCrawl(ctx context.Context, caller httpapi.Caller, id stri
 		return api.Crawl{}, err
 	}
 	spec = tenant.Bound(spec) // They may be tighter than when the old crawl ended.
-	if patch.ApplyTo(&spec); spec.Collection != old.Spec.Collection {
+	if request.ApplyTo(&spec); spec.Collection != old.Spec.Collection {
 		return api.Crawl{}, errRetryMoved(old.ID)
 	}
 	if err := s.cfg.Catalog.At(caller.Consistency).CheckBase(ctx, old.Record.Tenant, spec.Base()); errors.As(err, new(*ledger.BoundError)) {

@@ -46,6 +46,7 @@ type seedGroup struct {
 type retryPlan struct {
 	server *Service
 	now    time.Time
+	choice retryChoice
 	crawls []ledger.Crawl // the old one, the one that that retries, and so on
 	asked  [][]uint64     // for each but the last, the sorted crawl.RetryKey of the seeds of which it has a record
 	short  *crawl.Scope   // nil unless the old scope is too large for the ledger. It is then the part that is there
@@ -56,8 +57,8 @@ type retryPlan struct {
 }
 
 // planRetry returns the spec of a crawl's retry. It has no seeds if they are too many for the ledger.
-func (s *Service) planRetry(ctx context.Context, consistency ledger.Consistency, old ledger.Crawl) (spec crawl.Spec, p *retryPlan, err error) {
-	spec, p = old.Spec, &retryPlan{server: s, now: time.Now(), counts: map[seedGroup]int64{}, seeds: map[seedGroup][]string{}}
+func (s *Service) planRetry(ctx context.Context, consistency ledger.Consistency, old ledger.Crawl, choice retryChoice) (spec crawl.Spec, p *retryPlan, err error) {
+	spec, p = old.Spec, &retryPlan{server: s, now: time.Now(), choice: choice, counts: map[seedGroup]int64{}, seeds: map[seedGroup][]string{}}
 	spec.Retry, spec.SeedList, spec.Seeds = old.Spec.NextRetry(old.ID), "", nil
 	if err := p.findCrawls(ctx, consistency, old); err != nil {
 		return spec, nil, err
@@ -100,8 +101,8 @@ func (p *retryPlan) describeSeeds(spec *crawl.Spec) {
 	groups := p.groups()
 	shallowest := slices.MinFunc(groups, func(a, b seedGroup) int { return cmp.Compare(a.depth, b.depth) }).depth
 	if limit := spec.Scope.MaxDepth; limit != nil {
-		if spec.Retry.Surveyed = toSurvey(p.crawls[0], spec.Retry.Of); len(spec.Retry.Surveyed) > 0 {
-			shallowest = 0 // A survey begins at the old seeds.
+		if spec.Retry.Surveyed = toSurvey(p.crawls[0], spec.Retry.Of); len(spec.Retry.Surveyed) > 0 || p.choice != nil {
+			shallowest = 0 // A survey begins at the old seeds, and a later retry may want a shallower URL than those chosen.
 		}
 		spec.Scope.MaxDepth, spec.Retry.Uncut = new(max(*limit-int(shallowest), 0)), !wasCutShort(p.crawls[0])
 		spec.Retry.Lead = leadOver(p.crawls[0], spec.Retry.Of, int(shallowest))
@@ -206,16 +207,16 @@ func (p *retryPlan) writeSeeds(ctx context.Context, w io.Writer) error {
 	return lines.Flush()
 }
 
-// eachSeed calls see with each URL to be retried: the old crawl's failures, and the earlier ones that no retry has come to.
+// eachSeed calls see with each URL to be retried: the chosen ones, or else the old crawl's failures, and the earlier ones that no retry has come to.
 func (p *retryPlan) eachSeed(ctx context.Context, see func(url string, group seedGroup) error) error {
 	knownRoutes := (&crawl.Spec{Retry: crawl.Retry{Seeds: p.crawls[0].Spec.GivenSeeds()}}).SeedRoutes()
-	pages := map[string]bool{}
+	pages, pick := map[string]bool{}, p.choice.begin(p.server.cfg.Exports)
 	for i, c := range p.crawls {
 		routes, expired := c.Spec.SeedRoutes(), &expiredLinks{exports: p.server.cfg.Exports, archive: p.archiveOf(c), now: p.now}
-		err := p.server.cfg.Exports.EachToRetry(ctx, p.archiveOf(c), func(e *index.Entry) error {
+		err := pick.each(ctx, p.archiveOf(c), func(e *index.Entry) error {
 			p.ways.note(&c.Spec, e)
 			way := e.Way()
-			if e.Scripted != "" || expired.isDead(e) { // Only its page can make that request again.
+			if e.Scripted != "" || !e.NeedsRetry() && e.Name() != e.URL && e.IsEmbed() && e.Via != "" || expired.isDead(e) { // Only its page can make that request again.
 				var err error
 				if way, err = expired.pageOf(ctx, e); err != nil {
 					return err
@@ -227,7 +228,7 @@ func (p *retryPlan) eachSeed(ctx context.Context, see func(url string, group see
 					pages[way.URL] = true
 				}
 			}
-			if hasKey(p.asked[:i], crawl.RetryKey(way.URL)) {
+			if p.choice == nil && hasKey(p.asked[:i], crawl.RetryKey(way.URL)) {
 				return nil
 			}
 			group := p.groupOf(c, way)
@@ -248,7 +249,7 @@ func (p *retryPlan) eachSeed(ctx context.Context, see func(url string, group see
 			return err
 		}
 	}
-	return nil
+	return pick.end()
 }
 
 func hasKey(sorted [][]uint64, key uint64) bool {

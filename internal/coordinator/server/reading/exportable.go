@@ -96,7 +96,7 @@ func (s *Service) ExportableOf(c ledger.Crawl, latest archive.Source) export.Cra
 		ID: c.ID, Tenant: c.Record.Tenant, Created: manifest.Created, Seeds: c.Spec.Seeds, Skips: catalog.Skips(c),
 		LeftOut: leftout.Rows(position.GetLeftOut()), Ended: crawl.State(c.Record.State).Ended(),
 		URLs: position.GetSaved() + position.GetFailed(), Version: manifest.Size(), Deduplicated: c.Spec.DedupAgainst != "",
-		OnlyNew: c.Spec.OnlyNew != nil, Needs: position.GetNeeds(),
+		OnlyNew: c.Spec.OnlyNew != nil, Needs: position.GetNeeds(), Retry: c.Spec.Retry,
 		Source: func(ctx context.Context) (archive.Manifest, error) {
 			if !asked.Swap(true) {
 				return manifest, nil

@@ -54,6 +54,7 @@ func (s *Service) AddRoutes(r *httpapi.Router) {
 	s.addDownloadRoutes(r)
 	s.addImportFileRoutes(r)
 	s.addOutputRoutes(r)
+	s.addProblemsRoute(r)
 	s.addReadTokenRoute(r)
 	s.addReplayRoutes(r)
 	s.addWASAPIRoutes(r)
