@@ -103,6 +103,14 @@ func Replacing(ctx context.Context) context.Context {
 
 type replacingKey struct{}
 
+// Timed returns a context for an upload that reports how long the store took for the name that it accepted, before Put returns.
+// That tells how busy the store is, where the whole call may have waited for one bad disk. An upload that has no choice of names reports nothing.
+func Timed(ctx context.Context, report func(took time.Duration)) context.Context {
+	return context.WithValue(ctx, timedKey{}, report)
+}
+
+type timedKey struct{}
+
 // An exactStore is a Store that takes each name as it is.
 type exactStore interface {
 	putExact(ctx context.Context, name string, data io.ReaderAt, size int64) error
@@ -146,8 +154,15 @@ func (a *aliases) Put(ctx context.Context, name string, data io.ReaderAt, size i
 	case kind == spread:
 		return forPrompt(ctx, names, put)
 	}
-	_, err := race(ctx, a.uploads, contest{names: names, size: size, settles: func(_ string, err error) bool { return isRefusal(err) }},
-		func(ctx context.Context, name string) (struct{}, error) { return struct{}{}, put(ctx, name) })
+	took, err := race(ctx, a.uploads, contest{names: names, size: size, settles: func(_ string, err error) bool { return isRefusal(err) }},
+		func(ctx context.Context, name string) (time.Duration, error) {
+			began := time.Now()
+			err := put(ctx, name)
+			return time.Since(began), err
+		})
+	if report, ok := ctx.Value(timedKey{}).(func(time.Duration)); ok && err == nil {
+		report(took)
+	}
 	return err
 }
 

@@ -264,7 +264,7 @@ func (s *Shipper) commit(ctx context.Context, commits []*wire.Commit) ([]*wire.C
 	return results, err
 }
 
-// upload notes how long the store took beyond the time of the bytes, which fewer packs would not shorten.
+// upload notes how long the store took beyond the time of the bytes and the waits for a bad disk, which fewer packs would not shorten.
 func (s *Shipper) upload(sh *shipment) error {
 	if sh.pack.Size() == 0 {
 		return nil
@@ -273,13 +273,22 @@ func (s *Shipper) upload(sh *shipment) error {
 	s.mu.Lock()
 	s.schedule.beginUpload(sent)
 	s.mu.Unlock()
+	var excused time.Duration
 	defer func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.schedule.endUpload(sent, time.Now())
+		s.schedule.endUpload(sent, time.Now().Add(-excused))
 	}()
 	if planted, err := s.uploadWrongly(sh); planted {
 		return err
 	}
-	return wait.Retry(sh.ctx, nil, func() error { return sh.pack.Upload(sh.ctx, s.store) })
+	return wait.Retry(sh.ctx, nil, func() error {
+		began := time.Now()
+		var took *time.Duration
+		err := sh.pack.Upload(store.Timed(sh.ctx, func(d time.Duration) { took = &d }), s.store)
+		if took != nil {
+			excused = time.Since(began) - *took
+		}
+		return err
+	})
 }

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -97,6 +99,38 @@ func TestACommitWaitsForItsExtentAndNoOtherDoes(t *testing.T) {
 			result, err := s.ShipWith(t.Context(), extent, "fast", 0, func(*pack.Writer) *wire.Commit { return &wire.Commit{Crawl: "fast"} })
 			if crawls.Wait(); err != nil || result.Why != "fast" || time.Since(start) < took || ledger.calls.Load() != wantCalls {
 				t.Errorf("after %v and %d calls: %v, %v", time.Since(start), ledger.calls.Load(), result, err)
+			}
+		})
+	}
+}
+
+func TestOnlyAStoreThatIsSlowUnderEveryNameGetsFewerPacks(t *testing.T) {
+	const slow = 700 * time.Millisecond
+	for name, test := range map[string]struct {
+		quick    string // the end of the names that are not slow
+		interval time.Duration
+	}{"a bad disk": {"!2", time.Second}, "a busy store": {"no name", 3 * time.Second}} {
+		synctest.Test(t, func(t *testing.T) {
+			objects := storetest.New()
+			bucket, err := storetest.OpenS3(t.Context(), 1, func(int) http.Handler { return storetest.Gateway(objects) })
+			if err != nil {
+				t.Fatal(err)
+			}
+			objects.SetHook(func(call storetest.Call) (f storetest.Fault) {
+				if !strings.HasSuffix(call.Name, test.quick) {
+					f.Delay = slow
+				}
+				return f
+			})
+			s := New(t.Context(), &fakeLedger{}, bucket, time.Second)
+			for range 2 {
+				if err := ship(t.Context(), s, "c", 10); err != nil {
+					t.Fatal(err)
+				}
+			}
+			first := s.NextCommit()
+			if time.Sleep(time.Until(first)); s.NextCommit().Sub(first) != test.interval {
+				t.Errorf("with %s, commits are %v apart, want %v", name, s.NextCommit().Sub(first), test.interval)
 			}
 		})
 	}
