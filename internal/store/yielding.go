@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
@@ -25,9 +27,12 @@ const (
 // Yielding is the way to a store for work that can wait. S3 knows no priorities, so the
 // only way to let urgent requests go first is not to send the others. Reads and deletes
 // come in thousands. Each that meets a queue halves the number that may be open, down
-// to one, and each that does not raises it a little.
+// to one, and each that does not raises it a little. Calls go in the order in which they came, so no work starves other work.
 type Yielding struct {
 	Store
+
+	makeLine sync.Once
+	line     *semaphore.Weighted // held by the call that is next
 
 	mu             sync.Mutex
 	until          time.Time
@@ -76,10 +81,26 @@ func (y *Yielding) Delete(ctx context.Context, name string) error {
 }
 
 func (y *Yielding) do(ctx context.Context, kind *latency, call func() error) error {
+	if err := y.awaitTurn(ctx); err != nil {
+		return err
+	}
+	began := time.Now()
+	err := call()
+	y.end(kind, began, err)
+	return err
+}
+
+// awaitTurn opens a call once those that came before it have been opened.
+func (y *Yielding) awaitTurn(ctx context.Context) error {
+	y.makeLine.Do(func() { y.line = semaphore.NewWeighted(1) })
+	if err := y.line.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer y.line.Release(1)
 	for {
 		pause, ended, admitted := y.admit()
 		if admitted {
-			break
+			return nil
 		}
 		select {
 		case <-pause:
@@ -88,10 +109,6 @@ func (y *Yielding) do(ctx context.Context, kind *latency, call func() error) err
 			return ctx.Err()
 		}
 	}
-	began := time.Now()
-	err := call()
-	y.end(kind, began, err)
-	return err
 }
 
 // admit opens a call, or says what to wait for.

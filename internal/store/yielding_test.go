@@ -203,3 +203,26 @@ func TestYieldingKeepsUpWithAStoreThatSlowsDownTwice(t *testing.T) {
 		}
 	})
 }
+
+func TestYieldingCallsGoInTheOrderInWhichTheyCame(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		objects := storetest.New()
+		y := &store.Yielding{Store: objects}
+		_ = y.Delete(t.Context(), "quick") // From now on the store seems busy, and gets one call at a time.
+		objects.SetHook(func(storetest.Call) storetest.Fault { return storetest.Fault{Delay: time.Second} })
+		const callers = 4
+		var all sync.WaitGroup
+		defer all.Wait()
+		for caller := range callers {
+			all.Go(func() {
+				for range 8 {
+					began := time.Now()
+					if _ = y.Delete(t.Context(), "slow"); time.Since(began) > callers*time.Second {
+						t.Errorf("a call of caller %d took %v", caller, time.Since(began))
+					}
+					time.Sleep(time.Millisecond)
+				}
+			})
+		}
+	})
+}
