@@ -11,6 +11,7 @@ import { copyField, dialog, field, form, row, select } from "./forms.js";
 import { importFiles, importsOf } from "./imports.js";
 import { latestCrawls } from "./list.js";
 import { metadataFacts, metadataFields } from "./metadata.js";
+import { downloadCollection } from "./package.js";
 import { watchNews } from "./repeat.js";
 import { searchCard } from "./search.js";
 import { card, collectionLink, directory, empty, facts, failure, stats } from "./widgets.js";
@@ -89,6 +90,7 @@ function header(collection, context, changed) {
         button("Change", () => editCollection(collection, context, changed)),
       ],
       replaysCollections(me) && button("View", () => viewCollection(me, collection).catch(showFailure)),
+      collection.first && button("Download…", () => downloadCollection(collection.name, tenant)),
       collection.public_url && button("Share", () => shareCollection(collection)),
       may(me, "admin") && button("Delete", () => deleteCollection(collection, tenant), { class: "danger" })));
 }
