@@ -17,6 +17,8 @@ type SitePatch struct {
 	URL *string `json:"url,omitzero" maxLength:"8192" nullable:"false"`
 	SiteFields
 	MetadataWas crawl.Metadata `json:"metadata_was,omitzero" doc:"The metadata as you read it. If it has changed since, a PATCH gets 409 and changes nothing."`
+	IncludeWas  []string       `json:"include_was,omitzero" maxItems:"1000" doc:"Likewise for scope.include."`
+	ExcludeWas  []string       `json:"exclude_was,omitzero" maxItems:"1000" doc:"Likewise for scope.exclude."`
 }
 
 // SiteFields are what a site can have besides its URL.

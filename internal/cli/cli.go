@@ -107,7 +107,7 @@ func newRoot() *cobra.Command {
 	group("Crawls:", crawlCommand(), listCommand(), statusCommand(), partitionsCommand(), addSeedsCommand(), setCommand(), downloadCommand(), shareCommand(), reportCommand(), pywbCommand(),
 		suspendCommand(), resumeCommand(), cancelCommand(), reviewCommand(), retryCommand(), verifyCommand(), deleteCommand(), watchCommand(), scheduleCommand(), webhookCommand(), tokenCommand(),
 		loginCommand(), signInCommand())
-	group("Collections:", collectionCommand(), searchCommand(), changesCommand(), diffCommand(), saveCommand(), importCommand(), blockCommand(), releaseCommand())
+	group("Collections:", collectionCommand(), siteCommand(), searchCommand(), changesCommand(), diffCommand(), saveCommand(), importCommand(), blockCommand(), releaseCommand())
 	group("Running a cluster:", demoCommand(), upCommand(),
 		withSecret(coordinatorCommand()), withSecret(workerCommand()), withSecret(rendererCommand()), cellCommand())
 	group("For its operator:", clusterCommand(), tenantCommand(), hostCommand(), withSecret(ledgerCommand()), profileCommand())

@@ -38,7 +38,7 @@ func collectionCommand() *cobra.Command {
 	set.Flags().StringArrayVar(&sites, "for-site", nil, "apply --within and the flags that ignore only to this `domain`, or to URLs that begin so (repeatable)")
 	list := &cobra.Command{Use: "list", Short: "List collections", Args: cobra.NoArgs}
 	show := &cobra.Command{Use: "show NAME", Short: "Show a collection, and how much it holds", Args: cobra.ExactArgs(1)}
-	remove := &cobra.Command{Use: "delete NAME", Short: "Delete a collection. Its crawls stay", Args: cobra.ExactArgs(1)}
+	remove := &cobra.Command{Use: "delete NAME", Short: "Delete a collection and its sites. Its crawls stay", Args: cobra.ExactArgs(1)}
 	return parent("collection", "Keep crawls together, and find their captures",
 		withCall(create, func(ctx context.Context, c *client.Client, args []string) (api.Collection, error) {
 			if err := checkCollectionName(args[0]); err != nil {

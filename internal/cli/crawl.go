@@ -84,15 +84,7 @@ const maxDepthUsage = "follow links only so many away from a seed, or none"
 func (j *crawlJob) addRequestFlags(cmd *cobra.Command) {
 	flags, r := cmd.Flags(), &j.request
 	j.seedsFile.addFlags(cmd)
-	flags.Var(optionalString(&r.Scope.Kind), "scope", "page, prefix, host, domain or any (default host)")
-	flags.StringArrayVar(&r.Scope.Include, "include", nil, "also follow URLs that match this RE2 `pattern` (repeatable)")
-	flags.StringArrayVar(&r.Scope.Exclude, "exclude", nil, "leave out URLs that match this RE2 `pattern` (repeatable)")
-	flags.Var(countLimit(&r.Scope.MaxDepth), "max-depth", maxDepthUsage)
-	optionalBool(flags, &r.Scope.Embeds, "embeds", "fetch images, styles and scripts from any host (default true)")
-	optionalBool(flags, &r.Scope.SkipTraps, "skip-traps", "leave out well-known traps, and stop where pages bring nothing new (default true)")
-	optionalBool(flags, &r.Scope.TrySitemap, "try-sitemap", "also ask each seed's site for /sitemap.xml")
-	flags.Var(optionalString(&r.Scope.LinkedFiles), "linked-files", "fetch the documents, pictures, sounds and films that pages link to from any_host, or only those in_scope (default any_host)")
-	flags.Var(optionalString(&r.Scope.WWW), "www", "together, the default, takes example.org and www.example.org for one site; apart does not")
+	addScopeFlags(cmd, &r.Scope)
 	flags.Var(optionalString(&r.Render), "render", "run pages' scripts in a browser, to find what they load: auto, all or off (default auto)")
 	flags.Var(optionalString(&r.Posts), "posts", "send scripts' POSTs that only read, all, which could change a site, or none: reads, all or none (default reads)")
 	flags.Var(optionalString(&r.Clicks), "clicks", "follow controls that show content, all, which could change a site, or none: safe, all or none (default safe)")
@@ -113,13 +105,33 @@ func (j *crawlJob) addRequestFlags(cmd *cobra.Command) {
 	choices(cmd, "clicks", crawl.ClicksSafe, crawl.ClicksAll, crawl.ClicksNone)
 	choices(cmd, "ads", crawl.AdsSample, crawl.AdsAll, crawl.AdsNone)
 	choices(cmd, "cookies", crawl.CookiesSeed, crawl.CookiesAll)
-	choices(cmd, "linked-files", crawl.FilesAnyHost, crawl.FilesInScope)
 	choices(cmd, "render", crawl.RenderAuto, crawl.RenderAll, crawl.RenderOff)
+}
+
+func addScopeFlags(cmd *cobra.Command, scope *api.ScopeRequest) {
+	flags := cmd.Flags()
+	flags.Var(optionalString(&scope.Kind), "scope", "page, prefix, host, domain or any (default host)")
+	flags.StringArrayVar(&scope.Include, "include", nil, "also follow URLs that match this RE2 `pattern` (repeatable)")
+	flags.StringArrayVar(&scope.Exclude, "exclude", nil, "leave out URLs that match this RE2 `pattern` (repeatable)")
+	flags.Var(countLimit(&scope.MaxDepth), "max-depth", maxDepthUsage)
+	optionalBool(flags, &scope.Embeds, "embeds", "fetch images, styles and scripts from any host (default true)")
+	optionalBool(flags, &scope.SkipTraps, "skip-traps", "leave out well-known traps, and stop where pages bring nothing new (default true)")
+	optionalBool(flags, &scope.TrySitemap, "try-sitemap", "also ask each seed's site for /sitemap.xml")
+	flags.Var(optionalString(&scope.LinkedFiles), "linked-files", "fetch the documents, pictures, sounds and films that pages link to from any_host, or only those in_scope (default any_host)")
+	flags.Var(optionalString(&scope.WWW), "www", "together, the default, takes example.org and www.example.org for one site; apart does not")
+	choices(cmd, "linked-files", crawl.FilesAnyHost, crawl.FilesInScope)
 	choices(cmd, "scope", crawl.ScopePage, crawl.ScopePrefix, crawl.ScopeHost, crawl.ScopeDomain, crawl.ScopeAny)
 }
 
 // addPaceFlags adds the settings that a running crawl can change too.
 func addPaceFlags(cmd *cobra.Command, name **string, weight **int, limits *api.LimitsRequest, politeness *api.PolitenessRequest) {
+	addLimitFlags(cmd, limits, politeness)
+	flags := cmd.Flags()
+	flags.Var(optionalInt(weight), "weight", "its claim on a busy cluster, up to 1000 (a new crawl's: 1)")
+	flags.Var(optionalString(name), "name", "a name for people")
+}
+
+func addLimitFlags(cmd *cobra.Command, limits *api.LimitsRequest, politeness *api.PolitenessRequest) {
 	flags := cmd.Flags()
 	flags.Var(optionalMillis(&politeness.DelayMS), "delay", "the least time between pages; without --embed-delay, between all requests (a new crawl's: 1s)")
 	flags.Func("embed-delay", "the shortest rest after a quick response, as a `duration`; or keep, so that --delay leaves it alone (a new crawl's: 30ms)", func(text string) error {
@@ -145,8 +157,6 @@ func addPaceFlags(cmd *cobra.Command, name **string, weight **int, limits *api.L
 	flags.Var(optionalBytes(&limits.MaxBodyBytes), "max-body", "cut a body short at this size (a new crawl's: 1GiB)")
 	flags.Var(optionalSeconds(&limits.HostPatienceS), "host-patience", "how long to wait for a host that is in trouble (a new crawl's: 1h)")
 	flags.Var(secondsLimit(&limits.EmbedWaitS), "embed-wait", "how long to wait at the end for other sites' embeds, or none (a new crawl's: 10m)")
-	flags.Var(optionalInt(weight), "weight", "its claim on a busy cluster, up to 1000 (a new crawl's: 1)")
-	flags.Var(optionalString(name), "name", "a name for people")
 	choices(cmd, "nofollow", crawl.RobotsObey, crawl.RobotsLinks, crawl.RobotsIgnore)
 	choices(cmd, "robots", crawl.RobotsObey, crawl.RobotsLinks, crawl.RobotsIgnore)
 }

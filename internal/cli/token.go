@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/api/client"
+	"github.com/harborlight/fairshare/internal/sys/calendar"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
@@ -49,7 +50,7 @@ func tokenCreateCommand() *cobra.Command {
 }
 
 func parseExpiry(text string, now time.Time) (time.Time, error) {
-	if life, err := parseDuration(text); err == nil {
+	if life, err := calendar.ParseDuration(text); err == nil {
 		return now.Add(life), nil
 	}
 	if day, err := time.Parse(time.DateOnly, text); err == nil {

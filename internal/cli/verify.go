@@ -14,6 +14,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api/client"
 	"github.com/harborlight/fairshare/internal/coordinator/fixity"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/calendar"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
@@ -65,7 +66,7 @@ func (p *period) String() string {
 
 func (p *period) Set(text string) error {
 	const mostDays = 3650
-	d, err := parseDuration(text)
+	d, err := calendar.ParseDuration(text)
 	if err != nil || d < time.Second || d > mostDays*day {
 		return errors.New("expected a time from 1s to 3650d, such as 90d or 12h")
 	}

@@ -50,7 +50,7 @@ what counts as a change on the URLs' sites. The collection keeps those settings.
 	job.addRequestFlags(cmd)
 	required(cmd, "collection")
 	return withCall(cmd, func(ctx context.Context, c *client.Client, seeds []string) (_ api.Schedule, err error) {
-		every, _ := parseDuration(interval) // cronEvery refuses zero.
+		every, _ := calendar.ParseDuration(interval) // cronEvery refuses zero.
 		if request.Cron, err = cronEvery(every); err != nil {
 			return api.Schedule{}, err
 		}

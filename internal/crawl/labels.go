@@ -30,6 +30,9 @@ const (
 	maxMetadataBytes = 16 << 10
 )
 
+// DublinCore returns the names of the elements, sorted.
+func DublinCore() []string { return strings.Fields(dublinCore) }
+
 // Texts returns the values of an element, and whether all are texts.
 func (m Metadata) Texts(element string) (texts []string, ok bool) {
 	switch value := m[element].(type) {
@@ -52,7 +55,7 @@ func (m Metadata) Texts(element string) (texts []string, ok bool) {
 func (m Metadata) Check() error {
 	size := 0
 	for element := range m {
-		if known := strings.Fields(dublinCore); !slices.Contains(known, element) {
+		if known := DublinCore(); !slices.Contains(known, element) {
 			return fmt.Errorf("%.40q is none of Dublin Core's elements: %s", element, strings.Join(known, ", "))
 		}
 		texts, ok := m.Texts(element)

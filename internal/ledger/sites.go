@@ -14,6 +14,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl/site"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // Site is a site of a collection, and what became of its last crawls.
@@ -81,6 +82,41 @@ func SiteRecords(l *Ledger, collection, cursor string) iter.Seq[Site] {
 			after = site.Order(some[step-1].Record.Url)
 		}
 	}
+}
+
+// A SiteEdit is what a user changes of a collection's sites in one transaction.
+type SiteEdit struct {
+	Collection *wire.CollectionRecord
+	By         string // the name of a token
+	Changes    []rules.SiteChange
+	// Key, unless it is empty, is an idempotency key with what is asked for. It is noted with Made, which is a new id.
+	Key, Made string
+	// First, unless it is nil, is decided in the same transaction.
+	First func(*rules.State, *rules.Tx) error
+}
+
+func siteRequest(collection *wire.CollectionRecord, key string) string {
+	return requestDigest("sites/"+collection.Id, key)
+}
+
+// SitesOfKey returns the Made of the edit that has used a key, or "".
+func SitesOfKey(l *Ledger, collection *wire.CollectionRecord, key string) string {
+	return Ask(l, (*rules.Requests).MadeBy, siteRequest(collection, key))
+}
+
+// EditSites is rules.Sites.Change, unless the edit's key has been used.
+func EditSites(ctx context.Context, l *Ledger, call *Call, e SiteEdit) error {
+	return l.Update(ctx, call, func(s *rules.State, t *rules.Tx) error {
+		_, err := s.Requests.Once(t, siteRequest(e.Collection, e.Key), e.Collection.Tenant, e.Made, func() error {
+			if e.First != nil {
+				if err := e.First(s, t); err != nil {
+					return err
+				}
+			}
+			return s.Sites.Change(t, e.Collection, e.By, e.Changes)
+		})
+		return err
+	})
 }
 
 // NewSiteID returns an id for a site that is to be added.

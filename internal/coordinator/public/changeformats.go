@@ -14,11 +14,11 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/search"
+	"github.com/harborlight/fairshare/internal/sys/sheet"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -90,21 +90,13 @@ func spreadsheet(changes []api.Change) ([]byte, error) {
 			before = c.Before.Format(time.RFC3339Nano)
 		}
 		rows = append(rows, []string{
-			asText(c.URL), c.Kind, before, c.After.Format(time.RFC3339Nano), strconv.Itoa(c.WordsAdded), strconv.Itoa(c.WordsRemoved),
-			asText(c.Title), c.Crawl,
+			sheet.AsText(c.URL), c.Kind, before, c.After.Format(time.RFC3339Nano), strconv.Itoa(c.WordsAdded), strconv.Itoa(c.WordsRemoved),
+			sheet.AsText(c.Title), c.Crawl,
 		})
 	}
 	var file bytes.Buffer
 	err := csv.NewWriter(&file).WriteAll(rows)
 	return file.Bytes(), err
-}
-
-// asText keeps a spreadsheet from taking a cell for a formula.
-func asText(cell string) string {
-	if strings.IndexAny(strings.TrimSpace(cell), "=+-@＝＋－＠") == 0 {
-		return "'" + cell
-	}
-	return cell
 }
 
 // A feed is a part of a list, as Atom needs it.

@@ -32,6 +32,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/server/reading"
 	"github.com/harborlight/fairshare/internal/coordinator/server/searching"
 	"github.com/harborlight/fairshare/internal/coordinator/server/signin"
+	"github.com/harborlight/fairshare/internal/coordinator/server/sites"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/wait"
@@ -72,6 +73,7 @@ type Server struct {
 	Collections *collections.Service
 	Admin       *admin.Service
 	Search      *searching.Service
+	Sites       *sites.Service
 
 	signIn *signin.Service
 	router httpapi.Config
@@ -114,6 +116,7 @@ func New(cfg Config) *Server {
 		Ledger: cfg.Ledger, Dialer: cfg.Dialer, Secret: cfg.Secret, Limiters: limiters,
 		Tokens: httpapi.Tokens{Ledger: cfg.Ledger, Links: links, OperatorToken: cmp.Or(cfg.OperatorToken, cfg.Secret)},
 	})
+	s.Sites = sites.New(sites.Config{Ledger: cfg.Ledger, Poller: cfg.Poller, Owned: finder, AdminRules: adminRules, Limiters: limiters, Crawls: s.Crawls})
 	s.router = httpapi.Config{
 		Ledger: cfg.Ledger, CheckContact: cfg.CheckContact, Limiters: limiters, Problems: problems, Crawls: s.Crawls, TenantOf: finder.TenantOf,
 		Authenticator: s.signIn,
@@ -129,6 +132,7 @@ func (s *Server) Handler(metrics *prometheus.Registry) http.Handler {
 	s.Crawls.AddRoutes(r)
 	s.Reading.AddRoutes(r)
 	s.Collections.AddRoutes(r)
+	s.Sites.AddRoutes(r)
 	s.Search.AddRoutes(r)
 	s.Admin.AddRoutes(r)
 	s.signIn.AddRoutes(r)

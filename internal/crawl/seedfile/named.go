@@ -17,6 +17,8 @@ var ErrNoHeader = errors.New("no row names the columns")
 type Row struct {
 	Line  int
 	Cells []string
+	// MayHaveOthers says that a later line of some cell looks like a row, as it does between two stray quotes.
+	MayHaveOthers bool
 }
 
 // Trim takes white space and invisible marks off both ends, as is done to each cell.
@@ -24,9 +26,6 @@ func Trim(text string) string { return trim(text) }
 
 // SeedIn returns the seed in a table's cell as crawl.SpellSeed spells it, and whether there was more beside it.
 func SeedIn(cell string) (seed string, noted bool, err error) { return readCell(cell, Table) }
-
-// HasURL reports whether any of some cells looks like a seed.
-func HasURL(cells []string) bool { return hasURL(cells) }
 
 // NamedRows yields the rows of a table that are not empty, in the encodings that NewReader takes. The table's header is the
 // first row that has a cell which isKey, and decides the separator. The rows end at the first error, which is a *LineError.
@@ -46,11 +45,13 @@ func NamedRows(raw io.Reader, maxBytes int, tooLarge error, isKey func(name stri
 				yield(Row{}, &LineError{row.line, err})
 				return
 			}
-			cells := make([]string, len(row.cells))
+			next := Row{Line: row.line, Cells: make([]string, len(row.cells))}
 			for i, cell := range row.cells {
-				cells[i] = trim(cell)
+				_, later, _ := strings.Cut(cell, "\n")
+				next.Cells[i] = trim(cell)
+				next.MayHaveOthers = next.MayHaveOthers || strings.Contains(later, "://") && strings.ContainsRune(later, separator)
 			}
-			if slices.ContainsFunc(cells, func(cell string) bool { return cell != "" }) && !yield(Row{row.line, cells}, nil) {
+			if slices.ContainsFunc(next.Cells, func(cell string) bool { return cell != "" }) && !yield(next, nil) {
 				return
 			}
 		}

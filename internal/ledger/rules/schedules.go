@@ -185,7 +185,7 @@ func (s *Schedules) index(schedule Schedule, edit func(*sortedSet, string), sign
 
 // Get describes a schedule of any tenant.
 func (s *Schedules) Get(id string) (Schedule, error) {
-	if schedule, ok := s.byID[id]; ok && !s.sites.isOrphan(schedule) {
+	if schedule, ok := s.byID[id]; ok && !s.sites.isLeftover(schedule) {
 		schedule = s.sites.complete(schedule)
 		schedule.Listed = s.seedLists.byID[schedule.Record.GetSeedList()].GetSeeds()
 		schedule.limits = s.accounts.tenants[schedule.Record.GetTenant()].GetLimits()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/site"
+	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/sys/calendar"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -40,6 +41,14 @@ func siteBytes(record *wire.SiteRecord) int {
 		return 0
 	}
 	return bytesPerSite + proto.Size(record)
+}
+
+// FitInTxn returns how many of the first changes one decision should take.
+func FitInTxn(changes []SiteChange) (n int) {
+	for size := 0; n < min(len(changes), SitesPerTxn) && size < kv.BatchBytes/8; n++ {
+		size += siteBytes(changes[n].New)
+	}
+	return n
 }
 
 // A SiteGrowth is what some changes add to a collection.

@@ -28,8 +28,8 @@ func (s *Service) addCollectionRoutes(r *httpapi.Router) {
 	httpapi.Add(r, httpapi.Route{ID: "update-collection", Access: httpapi.Curator, Method: http.MethodPatch, Path: "/v1/collections/{name}", Key: httpapi.KeptByHandler,
 		Summary: "Change a collection's title, access, search, watch or metadata"}, s.updateCollection)
 	httpapi.Add(r, httpapi.Route{ID: "delete-collection", Access: httpapi.Admin, Method: http.MethodDelete, Path: "/v1/collections/{name}",
-		Summary: "Delete a collection. Its crawls stay, in no collection",
-		Details: "It is refused with 409 while a schedule names it."}, s.deleteCollection)
+		Summary: "Delete a collection and its sites. Its crawls stay, in no collection",
+		Details: "It is refused with 409 while a schedule names it, other than those of its sites."}, s.deleteCollection)
 }
 
 func (s *Service) describeCollection(c ledger.Collection, err error) (api.Collection, error) {

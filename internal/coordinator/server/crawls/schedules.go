@@ -111,14 +111,14 @@ func describeSchedule(s ledger.Schedule) (api.Schedule, error) {
 		SeedCount: max(int(s.Listed), len(spec.Seeds)), SeedsVersion: seedsVersion(s.Record, spec),
 		CreatedBy: cmp.Or(s.Record.CreatedBy, s.Record.Tenant), CreatedAt: httpapi.TimeOf(s.Record.Created), Paused: s.Record.Paused, LastCrawl: httpapi.Optional(s.Runs.Crawl),
 	}
-	if !s.Record.Paused {
-		shown.NextRunAt = new(httpapi.TimeOf(s.Next()))
+	shown.NextRunAt, shown.LastRun = httpapi.RunsOf(s)
+	if s.Record.Site.GetUrl() != "" {
+		shown.Site = s.ID
+	} else if s.Record.Site != nil {
+		shown.Site = "pages"
 	}
 	if s.Record.KeepDays > 0 {
 		shown.KeepDays = &s.Record.KeepDays
-	}
-	if s.Runs.Outcome != "" {
-		shown.LastRun = &api.Run{DueAt: httpapi.TimeOf(s.Runs.LastDue), Outcome: s.Runs.Outcome, Detail: s.Runs.Detail}
 	}
 	return shown, err
 }
@@ -163,7 +163,12 @@ func (s *Service) runSchedule(ctx context.Context, caller httpapi.Caller, in *ht
 	if err != nil {
 		return nil, err
 	}
-	id, err := s.cfg.Ledger.RunSchedule(ctx, caller.Call, schedule.Tenant, in.ID, caller.Name, caller.Key)
+	return s.RunNow(ctx, caller, schedule.Tenant, in.ID)
+}
+
+// RunNow makes a run of one of a tenant's schedules, or of one of its sites. The caller's right to it must have been checked.
+func (s *Service) RunNow(ctx context.Context, caller httpapi.Caller, tenant, schedule string) (*httpapi.Created[api.Crawl], error) {
+	id, err := s.cfg.Ledger.RunSchedule(ctx, caller.Call, tenant, schedule, caller.Name, caller.Key)
 	if err != nil {
 		return nil, err
 	}
@@ -175,8 +180,10 @@ func (s *Service) runSchedule(ctx context.Context, caller httpapi.Caller, in *ht
 }
 
 func (s *Service) deleteSchedule(ctx context.Context, caller httpapi.Caller, in *httpapi.IDPath) (*struct{}, error) {
-	if _, err := s.Schedule(ctx, caller, in.ID); err != nil {
+	if schedule, err := s.Schedule(ctx, caller, in.ID); err != nil {
 		return nil, err
+	} else if schedule.Site != "" {
+		return nil, rules.ErrOfSite
 	}
 	return nil, s.cfg.Ledger.Update(ctx, caller.Call, func(state *rules.State, t *rules.Tx) error {
 		state.Schedules.Delete(t, in.ID)

@@ -28,10 +28,17 @@ func checkRequest(r api.CrawlRequest) error {
 	if len(r.Session) > len("null") && (r.SeedList != "" || len(r.Seeds) > crawl.MaxInlineSeeds) {
 		return httpapi.Invalid("body.session", "cannot be used with a seed list, or with more than %d seeds", crawl.MaxInlineSeeds)
 	}
-	if err := checkPatterns("body.scope.include", r.Scope.Include); err != nil {
+	return checkScope(r.Scope.Include, r.Scope.Exclude)
+}
+
+// CheckScope compiles a scope's patterns, so its caller must pay for the time.
+func (*Service) CheckScope(include, exclude []string) error { return checkScope(include, exclude) }
+
+func checkScope(include, exclude []string) error {
+	if err := checkPatterns("body.scope.include", include); err != nil {
 		return err
 	}
-	return checkPatterns("body.scope.exclude", r.Scope.Exclude)
+	return checkPatterns("body.scope.exclude", exclude)
 }
 
 func checkPatch(p api.CrawlPatch) error {

@@ -2,6 +2,9 @@ package httpapi
 
 import (
 	"time"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/ledger"
 )
 
 // OrEmpty keeps an empty list from being encoded as null.
@@ -29,6 +32,17 @@ func OptionalTime(unixNano int64) *time.Time {
 		return nil
 	}
 	return new(TimeOf(unixNano))
+}
+
+// RunsOf returns when a schedule is next due, and what became of its last run. Either may be nil.
+func RunsOf(s ledger.Schedule) (next *time.Time, last *api.Run) {
+	if s.Record.GetCron() != "" && !s.Record.Paused {
+		next = new(TimeOf(s.Next()))
+	}
+	if s.Runs.GetOutcome() != "" {
+		last = &api.Run{DueAt: TimeOf(s.Runs.LastDue), Outcome: s.Runs.Outcome, Detail: s.Runs.Detail}
+	}
+	return next, last
 }
 
 // MaxPageBytes ends a page early. A reply is encoded in memory, and 1,000 crawls may have a megabyte of seeds each.

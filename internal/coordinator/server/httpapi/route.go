@@ -139,7 +139,8 @@ func Add[I, O any](router *Router, rt Route, handler func(context.Context, Calle
 	})
 	if rt.Upload != nil { // Huma would read a body that it knew of, so only its document gets one.
 		path := router.routes.OpenAPI().Paths[rt.Path]
-		path.Post = new(*path.Post)
-		path.Post.RequestBody = rt.Upload
+		documented := map[string]**huma.Operation{http.MethodPost: &path.Post, http.MethodPut: &path.Put}[rt.Method]
+		*documented = new(**documented)
+		(*documented).RequestBody = rt.Upload
 	}
 }
