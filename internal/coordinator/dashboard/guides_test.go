@@ -173,7 +173,8 @@ func TestTheGuideToMovingFromArchiveItWorks(t *testing.T) {
 	g.run("fairshare crawl https://town.test/ --scope page -o old1.warc.gz")
 	g.step(`finished +1 of 1 file`)
 	g.matches(followLink(g.step(`\d{14} +200 .*https://town.test/`)), `^200`)
-	g.step(`other columns: "Title"`, `seed +https://town.test/`, `scope +prefix`)
+	g.step(`added +https://town.test/ +prefix +weekly`, `added +https://town.test/vote/ +page +quarterly`, `nothing has been changed`)
+	g.step(`2 added`, `https://town.test/ +prefix +weekly +none +0 +The town's newspaper`, `https://town.test/vote/ +page +quarterly +(running|finished)`)
 	g.run("fairshare crawl https://town.test/article --scope page -o old2.warc.gz")
 	g.step(`finished`)
 	if captures := g.run("fairshare collection captures elections https://town.test/article; fairshare collection captures elections https://town.test/"); strings.Count(captures, " 200 ") != 2 {

@@ -33,6 +33,7 @@ func mutationCases() map[string]mutationCase {
 		cancel     = "POST /v1/crawls/ID/cancel"
 		collection = `POST /v1/collections {"name": "c"}`
 		schedule   = `POST /v1/schedules {"cron": "@yearly", "crawl": {"seeds": ["http://a.test/"]}}`
+		site       = `POST /v1/collections/c/sites {"url": "http://NAME.test/100000/1"}`
 		block      = `POST /v1/blocks {"url": "http://a.test/", "reason": "an order"}`
 		webhook    = `POST /v1/webhooks {"url": "http://hooks.test/"}`
 		token      = `POST /v1/tokens {"name": "Ada", "role": "reader"}`
@@ -61,6 +62,11 @@ func mutationCases() map[string]mutationCase {
 		"update-schedule":   {calls{schedule}, `PATCH /v1/schedules/ID {"paused": false}`, calls{`PATCH /v1/schedules/ID {"paused": true}`}, `/v1/schedules/ID "paused":true`},
 		"run-schedule":      {calls{strings.Replace(schedule, "a.test/", "NAME.test/100000/1", 1)}, "POST /v1/schedules/ID/run", calls{cancel, "DELETE /v1/crawls/ID"}, `/v1/crawls "crawls":[]`},
 		"delete-schedule":   {calls{schedule}, "DELETE /v1/schedules/ID", nil, `/v1/schedules "schedules":[]`},
+		"add-site":          {calls{collection}, site, calls{"DELETE /v1/collections/c/sites/ID"}, `/v1/collections/c/sites "sites":[]`},
+		"import-sites":      {calls{collection}, "PUT /v1/collections/c/sites url\nhttp://first.test/", calls{"PUT /v1/collections/c/sites url\nhttp://second.test/"}, "/v1/collections/c/sites !first.test"},
+		"update-site":       {calls{collection, site}, `PATCH /v1/collections/c/sites/ID {"every": "yearly"}`, calls{`PATCH /v1/collections/c/sites/ID {"every": "never"}`}, `/v1/collections/c/sites/ID "never"`},
+		"remove-site":       {calls{collection, site}, "DELETE /v1/collections/c/sites/ID", nil, `/v1/collections/c/sites "sites":[]`},
+		"crawl-site":        {calls{collection, site}, "POST /v1/collections/c/sites/ID/crawl", calls{cancel, "DELETE /v1/crawls/ID"}, `/v1/crawls "crawls":[]`},
 		"create-block":      {nil, block, calls{"DELETE /v1/blocks/ID"}, `/v1/blocks "blocks":[]`},
 		"delete-block":      {calls{block}, "DELETE /v1/blocks/ID", calls{block}, "/v1/blocks order"},
 		"create-webhook":    {nil, webhook, calls{"DELETE /v1/webhooks/ID"}, `/v1/webhooks "webhooks":[]`},

@@ -88,6 +88,8 @@ func TestNoRoleOfAnotherTenantFindsOrChangesAnything(t *testing.T) {
 					body := "{}"
 					if op.OperationID == "preview-exclusion" {
 						body = `{"pattern": "x"}`
+					} else if op.OperationID == "add-site" {
+						body = `{"url": "http://a.test/"}`
 					} else if op.OperationID == "set-sign-in" {
 						body = `{"issuer": "http://login.test", "client_id": "c", "roles": {"staff": "admin"}}`
 					}

@@ -120,6 +120,8 @@ func TestAReadWaitsForTheChangesThatItShowsAndForNoOthers(t *testing.T) {
 		{"library", "POST /v1/crawls", `{"collection": "c", "seeds": ["http://a.test/"]}`, "/v1/collections/c", `"name":"c"`},
 		{"library", "POST /v1/schedules", `{"cron": "@yearly", "crawl": ` + someCrawl + `}`, "/v1/schedules", "@yearly"},
 		{"operator", "DELETE /v1/schedules/SCHEDULE", "", "/v1/schedules", `"schedules":[]`},
+		{"library", "POST /v1/collections/c/sites", `{"url": "http://a.test/"}`, "/v1/collections/c/sites", "a.test"},
+		{"library", "POST /v1/collections/c/sites", `{"url": "http://a.test/", "every": "0 3 29 2 *"}`, "/v1/schedules", "29 2"},
 		{"library", "POST /v1/blocks", `{"url": "http://a.test/", "reason": "order"}`, "/v1/blocks", "order"},
 		{"library", "PATCH /v1/crawls/ENDED", `{"name": "renamed"}`, "/wasapi/v1/webdata", `"files"`},
 		{"library", "PATCH /v1/crawls/CRAWL", `{"name": "renamed"}`, "/wasapi/v1/webdata", `"files"`},

@@ -25,6 +25,7 @@ func effects() map[string]string {
 		"release-crawl": "!withheld", "withhold-crawl": `"withheld":true`,
 		"create-collection": `"name":"c"`, "update-collection": `"access":"public"`, "delete-collection": `"collections":[]`,
 		"create-schedule": "@yearly", "update-schedule": `!"paused":true`, "run-schedule": "NAME.test", "delete-schedule": `"schedules":[]`,
+		"add-site": "NAME.test", "import-sites": "first.test", "update-site": `"yearly"`, "remove-site": `"sites":[]`, "crawl-site": "NAME.test",
 		"create-block": "order", "delete-block": "!order", "create-webhook": "hooks.test", "delete-webhook": "!hooks.test",
 		"create-token": "Ada", "delete-token": "!Ada", "create-seed-list": `"seeds":1`, "delete-seed-list": `!"seeds":1`,
 		"create-import": `!"imports":[]`, "delete-import": `"imports":[]`,

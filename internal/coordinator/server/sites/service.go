@@ -53,14 +53,14 @@ func (s *Service) AddRoutes(r *httpapi.Router) {
 	httpapi.Add(r, httpapi.Route{ID: "import-sites", Access: httpapi.Curator, Method: http.MethodPut, Path: all, Key: httpapi.KeptByHandler,
 		Upload:  &huma.RequestBody{Content: map[string]*huma.MediaType{"text/csv": table}},
 		Summary: "Make a collection's sites those of a table, or see what that would change",
-		Details: "A table with a mistake gets 422 and changes nothing. A large one is stored in steps: if that breaks off, send it again."}, s.importSites)
+		Details: "Only an admin's table can remove sites. A table with a mistake gets 422 and changes nothing. A large one is stored in steps: if that breaks off, send it again."}, s.importSites)
 	httpapi.Add(r, httpapi.Route{ID: "add-site", Access: httpapi.Curator, Method: http.MethodPost, Path: all, Status: http.StatusCreated, Key: httpapi.KeptByHandler,
 		Summary: "Add a site to a collection"}, s.addSite)
 	httpapi.Add(r, httpapi.Route{ID: "get-site", Access: httpapi.Reader, Method: http.MethodGet, Path: one, Shows: shows,
 		Summary: "Get a site, and what became of its last crawl"}, s.getSite)
 	httpapi.Add(r, httpapi.Route{ID: "update-site", Access: httpapi.Curator, Method: http.MethodPatch, Path: one,
 		Summary: "Change a site. Its crawls carry on as they are"}, s.updateSite)
-	httpapi.Add(r, httpapi.Route{ID: "remove-site", Access: httpapi.Curator, Method: http.MethodDelete, Path: one,
+	httpapi.Add(r, httpapi.Route{ID: "remove-site", Access: httpapi.Admin, Method: http.MethodDelete, Path: one,
 		Summary: "Remove a site. Its crawls and their captures stay"}, s.removeSite)
 	httpapi.Add(r, httpapi.Route{ID: "crawl-site", Access: httpapi.Curator, Method: http.MethodPost, Path: one + "/crawl", Status: http.StatusCreated, Key: httpapi.KeptByHandler,
 		Summary: "Crawl a site now. Its times stay as they are",

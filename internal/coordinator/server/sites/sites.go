@@ -135,7 +135,7 @@ func (s *Service) plan(ctx context.Context, caller httpapi.Caller, in *wire.Coll
 	err = s.cfg.Limiters.RunCheck(ctx, caller, func() (err error) {
 		if wrong, ok := errors.AsType[*site.FieldError](own.Tidy()); ok {
 			return httpapi.Invalid("body."+wrong.Field, "%v", wrong.Err)
-		} else if err := s.cfg.Crawls.CheckScope(patch.Scope.Include, patch.Scope.Exclude); err != nil {
+		} else if err = s.cfg.Crawls.CheckScope(patch.Scope.Include, patch.Scope.Exclude); err != nil {
 			return err
 		} else if old.Record != nil || patch.Watch != nil {
 			watched, err = withWatch(in, own, *watch, patch.Watch != nil)

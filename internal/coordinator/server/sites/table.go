@@ -45,6 +45,14 @@ type listing struct {
 	Body        []byte
 }
 
+// PathAndBody gives the page to an answer which says that a change is not yet safe.
+func (l *listing) PathAndBody() (string, any) {
+	if l.ContentType != "application/json" {
+		return "", nil
+	}
+	return "", json.RawMessage(l.Body)
+}
+
 func (s *Service) listSites(ctx context.Context, caller httpapi.Caller, in *listSitesInput) (*listing, error) {
 	answer := &listing{ContentType: "application/json"}
 	list := func() error {
@@ -66,7 +74,9 @@ func (s *Service) listSites(ctx context.Context, caller httpapi.Caller, in *list
 	case in.Words != "":
 		return answer, s.cfg.Limiters.RunCharged(ctx, caller, httpapi.Searches, list)
 	}
-	return answer, list()
+	err := list()
+	s.cfg.Limiters.Charge(caller.Tenant, httpapi.Reads, len(answer.Body)/httpapi.BytesPerCall)
+	return answer, err
 }
 
 func (s *Service) export(ctx context.Context, caller httpapi.Caller, path httpapi.CollectionPath) ([]byte, error) {
@@ -124,6 +134,9 @@ func (s *Service) Import(ctx context.Context, caller httpapi.Caller, path httpap
 	p.answer = api.SiteImport{Preview: q.Preview, Changes: []api.SiteChange{}}
 	if err = p.read(ctx, site.NewTable(text)); err == nil && q.Others != "keep" {
 		err = p.removeOthers()
+	}
+	if err == nil && !q.Preview && p.answer.Removed > 0 {
+		err = caller.MustBe(httpapi.Admin, fmt.Sprintf("remove the %d sites that the table lacks; with others=keep they stay", p.answer.Removed))
 	}
 	if err == nil {
 		growth := rules.GrowthOf(p.changes)
