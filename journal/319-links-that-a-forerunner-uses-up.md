@@ -1,6 +1,6 @@
 # 319. No small change keeps a forerunner from using up a link
 
-**The problem** is [bug 2726](bugs/2726-a-forerunner-uses-up-a-link.md), which stays open. A page sets a cookie and redirects to `other.test/get?ticket=7`, in another part. That may be a download that serves once, whose first answer must be saved. It may also be a check of cookies, whose answer must not be saved. Only the answer tells which, and only the other part may save it.
+**The problem** is [bug 2726](bugs/2726-a-forerunner-uses-up-a-link.md), which [entry 335](335-letters-between-parts.md) has since mended. A page sets a cookie and redirects to `other.test/get?ticket=7`, in another part. That may be a download that serves once, whose first answer must be saved. It may also be a check of cookies, whose answer must not be saved. Only the answer tells which, and only the other part may save it.
 
 ## What we tried
 Each row is one run of a simulated crawl in two parts.

@@ -91,10 +91,10 @@ func (p *chains) releaseChecks(now time.Time) {
 
 // checkAnswered queues a check that is where a page ends up once it has come back.
 func (p *chains) checkAnswered(t *task, result *wire.Result) {
-	if t.isForerunner || result.Redirect != nil || result.Status >= http.StatusBadRequest {
+	if result.Redirect != nil || result.Status >= http.StatusBadRequest {
 		return
 	}
-	for _, r := range p.redirects.held {
+	for _, r := range p.redirects.waiting() {
 		if r.awaits != t.checkKey {
 			continue
 		}

@@ -14,7 +14,6 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl/expiry"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/partition/rendering"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/web/cookies"
 	"github.com/harborlight/fairshare/internal/web/robots"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -454,68 +453,6 @@ func (d *dividedBench) elsewhereThan(url string) string {
 	return hosts[slices.IndexFunc(hosts, func(host string) bool { return !d.parts[i].p.post.Has("http://" + host + "/") })]
 }
 
-func TestAPageThatComesBackThroughAnotherPartIsSavedAsThePage(t *testing.T) {
-	const page = "http://h0.test/report.pdf"
-	for name, c := range map[string]struct {
-		status        int32
-		query, cookie string
-		passes        bool
-	}{
-		"with its address": {302, "?to=http%3A%2F%2Fh0.test%2F", "", true},
-		"for good":         {301, "?to=h0.test", "", true},
-		"with a cookie":    {302, "", "state=1; Path=/", true},
-		"with neither":     {302, "?state=7", "", false},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			d := newDividedBench(t, rand.New(rand.NewPCG(1, 1)), 2, func(s *crawl.Spec) { s.Seeds = []string{homePage} })
-			d.start()
-			check := "http://" + d.elsewhereThan(page) + "/" + c.query
-			d.site = func(b *bench, terms *Terms, task *wire.Task) *wire.Result {
-				switch {
-				case task.Url == homePage:
-					return search(terms, EntryOf(task), []edge{{page, crawl.HopLink}})
-				case task.Url == check:
-					return redirectIn(b, terms, task, 302, "http://h0.test/welcome")
-				case task.Url == "http://h0.test/welcome":
-					return redirectIn(b, terms, task, 302, page, "seen=1; Path=/; Max-Age=60")
-				case task.Url == page && cookieOf(task, "seen") == "":
-					return redirectIn(b, terms, task, c.status, check, c.cookie)
-				}
-				return &wire.Result{Status: 200}
-			}
-			d.run(nil)
-			var breach error
-			if archived := d.archived(); archived[page] != 1 || len(archived) != 2 {
-				breach = fmt.Errorf("%s: it has saved %v", name, archived)
-			}
-			if warned := d.warnings()[string(crawl.WarnRedirectLoop)] > 0; warned != (breach != nil) || c.passes && breach != nil {
-				t.Errorf("%v, and warns %v", breach, d.warnings())
-			} else if !c.passes {
-				knownbug.Shows(t, "2521", breach)
-			}
-		})
-	}
-}
-
-func TestATargetInAnotherPartIsAskedForOnceIfNothingLeadsBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		d := newDividedBench(t, rand.New(rand.NewPCG(1, 1)), 2, func(s *crawl.Spec) { s.Seeds = []string{homePage} })
-		d.start()
-		target, requests := "http://"+d.elsewhereThan(homePage)+"/get?ticket=7", 0
-		d.site = func(b *bench, terms *Terms, task *wire.Task) *wire.Result {
-			if task.Url == homePage {
-				return redirectIn(b, terms, task, 302, target)
-			} else if task.Url == target {
-				requests++
-			}
-			return &wire.Result{Status: 200}
-		}
-		if d.run(nil); requests != 1 || d.archived()[target] != 1 {
-			t.Errorf("after %d requests it has saved %v", requests, d.archived())
-		}
-	})
-}
-
 func TestConsentThatABrowserGivesAtAnotherPartsDomainReachesTheSite(t *testing.T) {
 	overSoManySeeds(t, dividedSeeds(), func(t *testing.T, seed uint64, random *rand.Rand) {
 		const article = "http://h0.test/article"
@@ -557,56 +494,5 @@ func TestAPartDoesNotSplitBeforeTheRootHasAdoptedIt(t *testing.T) {
 		if d.callRoot(part); !part.p.Demand(part.now).Divisible {
 			t.Error("it is not divisible afterwards")
 		}
-	})
-}
-
-func TestALinkThatServesOnceIsSavedAlthoughItsRedirectSetsACookie(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		d := newDividedBench(t, rand.New(rand.NewPCG(1, 1)), 2, func(s *crawl.Spec) { s.Seeds = []string{homePage} })
-		d.start()
-		target, requests := "http://"+d.elsewhereThan(homePage)+"/get?ticket=7", 0
-		d.site = func(b *bench, terms *Terms, task *wire.Task) *wire.Result {
-			if task.Url == homePage {
-				return redirectIn(b, terms, task, 302, target, "PHPSESSID=8f14e45fceea167a; Path=/")
-			} else if task.Url == target {
-				requests++
-			}
-			return &wire.Result{Status: 200}
-		}
-		var breach error
-		if d.run(nil); d.archived()[target] != 1 {
-			t.Fatalf("it has saved %v", d.archived())
-		} else if requests > 1 {
-			breach = fmt.Errorf("it has saved the last of %d answers", requests)
-		}
-		knownbug.Shows(t, "2726", breach)
-	})
-}
-
-func TestACookieThatASeedGetsAtAnotherPartsDomainIsSentThere(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		d := newDividedBench(t, rand.New(rand.NewPCG(1, 1)), 2, func(s *crawl.Spec) { s.Seeds = []string{homePage} })
-		d.start()
-		other := "http://" + d.elsewhereThan(homePage)
-		var breach error
-		d.site = func(b *bench, terms *Terms, task *wire.Task) *wire.Result {
-			switch {
-			case task.Url == other+"/check?to=h0.test":
-				return redirectIn(b, terms, task, 302, homePage+"welcome", "there=1; Path=/")
-			case task.Url == homePage+"welcome":
-				return redirectIn(b, terms, task, 302, homePage, "seen=1; Path=/")
-			case task.Url == homePage && cookieOf(task, "seen") == "":
-				return redirectIn(b, terms, task, 302, other+"/check?to=h0.test")
-			case task.Url == homePage:
-				return search(terms, EntryOf(task), []edge{{other + "/logo.png", crawl.HopEmbed}})
-			case task.Url == other+"/logo.png" && cookieOf(task, "there") == "":
-				breach = fmt.Errorf("%s is asked for without its cookie", task.Url)
-			}
-			return &wire.Result{Status: 200}
-		}
-		if d.run(nil); d.archived()[other+"/logo.png"] != 1 {
-			t.Fatalf("it has saved %v", d.archived())
-		}
-		knownbug.Shows(t, "2727", breach)
 	})
 }

@@ -42,10 +42,19 @@ func (p *chains) Restore(now time.Time, _ *wire.Position, log []*wire.LogEntry) 
 	for _, entry := range log {
 		p.redirects.restore(now, entry.Redirects)
 	}
+	if p.redirects.owedAnswers {
+		p.mailLetter(frontier.EveryBucket, &wire.Letter{Kind: wire.Letter_FORGOTTEN})
+	}
 }
-func (p *chains) Take(c *PendingCommit)    { c.redirects = p.redirects.commit(c.isCheckpoint()) }
-func (p *chains) Size() int64              { return int64(p.redirects.size()) }
-func (p *chains) Idle(frontier.Stats) bool { return true } // hasNothingToFetch asks about held redirects.
+
+func (p *chains) Take(c *PendingCommit) {
+	p.sendLetters()
+	c.redirects = p.redirects.commit(c.isCheckpoint())
+}
+func (p *chains) Size() int64 { return int64(p.redirects.size()) }
+
+// Idle asks only about targets that may wait for another partition's redirects. hasNothingToFetch asks about held redirects.
+func (p *chains) Idle(frontier.Stats) bool { return !p.isDivided() || p.redirects.waits() == 0 }
 
 func (p *triage) Restore(_ time.Time, position *wire.Position, log []*wire.LogEntry) {
 	p.history = newHistory(position.GetTries(), log)

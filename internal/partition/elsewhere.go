@@ -18,7 +18,7 @@ func newElsewhere(a *wire.Assignment) elsewhere {
 	if a.Head.Buckets == nil {
 		return elsewhere{}
 	}
-	return elsewhere{buckets: a.Head.Buckets, others: &wire.Totals{Parts: int32(max(len(a.Parts)-1, 0)), Fetching: true, Working: true, Own: true, Sending: true}}
+	return elsewhere{buckets: a.Head.Buckets, others: &wire.Totals{Parts: int32(max(len(a.Parts)-1, 0)), Fetching: true, Working: true, Own: true, Asking: true, Sending: true}}
 }
 
 func (e *elsewhere) isDivided() bool { return e.buckets != nil }

@@ -187,7 +187,7 @@ func (p *Partition) noteChecked(now time.Time, c *check) {
 	}
 	h.pages = slices.DeleteFunc(h.pages, func(t *task) bool {
 		allows, checked := c.allows[t]
-		if !checked || !p.permits.robotsBind(t.item.Entry) || !t.isServedBy(c.rules) {
+		if !checked || !p.permits.robotsBind(t.item.Entry) || !c.rules.Serves(t.item.Entry) {
 			return false
 		}
 		e.sweeping = !allows || t.excluded

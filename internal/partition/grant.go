@@ -64,6 +64,9 @@ func (p *division) surplus(now time.Time) int64 {
 	default:
 		more = min(more, p.grant.perSecond+1)
 	}
+	if now.Before(p.grant.shortUntil) {
+		promised -= p.redirects.roomToLend(now)
+	}
 	return granted - promised - more
 }
 

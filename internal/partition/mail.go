@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/harborlight/fairshare/internal/partition/frontier"
 	"github.com/harborlight/fairshare/internal/partition/reread"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/web/cookies"
@@ -104,6 +105,10 @@ func (p *division) takeNews(now time.Time, parcels []*wire.Parcel) error {
 			p.rereads.Note(reread.LeftOut{TooDeep: true})
 		case parcel.EmbeddedHost != "" && p.buckets.Has(int(parcel.Bucket)):
 			p.embeddersElsewhere.add(parcel.EmbeddedHost, parcel.PageHost)
+		case parcel.IsLetter && (parcel.Bucket == frontier.EveryBucket || p.buckets.Has(int(parcel.Bucket))):
+			if err := p.chains.takeLetter(now, parcel.Data); err != nil {
+				return err
+			}
 		case parcel.Widened:
 			p.rereads.SeedAdded(true)
 		case len(parcel.Consent) > 0 && p.buckets.Has(int(parcel.Bucket)):

@@ -52,6 +52,9 @@ type divisionNeeds struct {
 	}
 	chains interface {
 		discovered(admitted int64) int64
+		hasLettersOut() bool
+		onlyRedirectsAreLeft() bool
+		takeLetter(now time.Time, encoded []byte) error
 	}
 	jars interface {
 		keepConsent(now time.Time, set cookies.List)
@@ -72,7 +75,7 @@ type elsewhere struct {
 	post               frontier.Post
 	half               frontier.Half  // what a split has made of it, until its first commit as such has landed
 	embeddersElsewhere embedderLists  // see embedders.go
-	news               []*wire.Parcel // for the next commit, beside its links: see consent.go and embedders.go
+	news               []*wire.Parcel // for the next commit, beside its links: see consent.go, embedders.go and letters.go
 	others             *wire.Totals
 	settled            int64 // URLs of other partitions that the crawl's archive has an outcome for
 

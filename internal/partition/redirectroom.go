@@ -1,5 +1,7 @@
 package partition
 
+import "time"
+
 // A held redirect takes room within the limits on pages. The limit of a host or a domain counts it as saved. So does max_pages, unless the
 // redirect may come back: it is then not worth saving before its target has been asked, since it would stand for its page for good.
 // So it lends its room to one request at a time, and stays pending if that room is then gone.
@@ -33,4 +35,19 @@ func (p *chains) lacksRoom(t *task, r *heldRedirect) bool {
 	p.redirects.cramped = true
 	p.hosts.drop(t)
 	return true
+}
+
+// roomToLend returns how many held redirects leave their room to other partitions while pages are short, since their targets may lack it.
+// Of those that still wait, half do so for each shortFor in which no letter is answered.
+func (s *redirects) roomToLend(now time.Time) int64 {
+	if len(s.sent) == 0 {
+		return 0
+	}
+	var waiting int64
+	for _, r := range s.held {
+		if !r.unlikely && s.isAwaited(r.awaits) {
+			waiting++
+		}
+	}
+	return waiting - waiting>>max(now.Sub(s.lastAnswer)/shortFor, 0)
 }

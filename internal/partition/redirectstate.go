@@ -29,24 +29,25 @@ const (
 
 // A heldRedirect is a response that is not saved yet. Its item stays taken from the frontier.
 type heldRedirect struct {
-	item          frontier.Item
-	result        *wire.Result
-	key           uint64 // the digest of its URL
-	awaits        uint64 // that of its target, or a task's checkKey
-	bytes         int
-	unlikely      bool // to come back: browsers may remember it, and no cookie has been set
-	stands        bool // a repeated request has shown that it is no refusal
-	broken        bool // its target is a check, so if it is saved it will not replay
-	hasForerunner bool // see forerunners.go
+	item       frontier.Item
+	result     *wire.Result
+	key        uint64 // the digest of its URL
+	awaits     uint64 // that of its target, or a task's checkKey
+	bytes      int
+	unlikely   bool         // to come back: browsers may remember it, and no cookie has been set
+	stands     bool         // a repeated request has shown that it is no refusal
+	broken     bool         // its target is a check, so if it is saved it will not replay
+	seenBefore bool         // its target was not asked for its sake
+	letter     *wire.Letter // set if it stands in for another partition's: see letters.go
 }
 
 // A target is a URL that held redirects wait for.
 type target struct {
-	since        time.Time
-	unsure       bool // whether it is new, until a large frontier has sieved it
-	inherited    bool // from an earlier holder, whose redirect has not come again yet
-	linked       bool // a link leads to it too
-	isForerunner bool
+	since     time.Time
+	unsure    bool // whether it is new, until a large frontier has sieved it
+	inherited bool // from an earlier holder, whose redirect has not come again yet
+	linked    bool // a link leads to it too
+	crowded   bool // the partition that holds its redirect is short of room
 }
 
 // redirects are those that a crawl holds. The zero value is empty.
@@ -58,11 +59,11 @@ type redirects struct {
 	parked  []frontier.Item // targets whose redirects an earlier holder held
 	last    []frontier.Item // checks that are linked as pages, and wait until no other page can need them
 
-	begun   map[uint64]bool // the digests of the URLs without an outcome at which a chain has begun
-	forerun map[uint64]bool // the digests of targets in other partitions from which no chain has come back
+	begun map[uint64]bool // the digests of the URLs without an outcome at which a chain has begun
 
 	knownChecks
 	heldByPlace
+	letters
 
 	due       bool // something may have no more to wait for
 	cramped   bool // something waits only for room within a limit
@@ -80,19 +81,34 @@ type knownChecks struct {
 }
 
 func (s *redirects) size() int {
-	return s.bytes + 512*s.items() + 64*(len(s.awaited)+len(s.begun)) + 32*(len(s.checks)+len(s.forerun))
+	return s.bytes + s.standInBytes + 512*(s.items()+len(s.standIns)+len(s.sent)) + 64*(len(s.awaited)+len(s.begun)) + 32*len(s.checks)
 }
 
 // items counts those that are taken from the frontier, and are no tasks.
 func (s *redirects) items() int { return len(s.held) + len(s.parked) + len(s.last) }
 
+// waits counts the targets that are awaited, here or in other partitions.
+func (s *redirects) waits() int { return len(s.awaited) + len(s.sent) }
+
+// waiting returns the held redirects, and those that stand in for other partitions'.
+func (s *redirects) waiting() []*heldRedirect {
+	if len(s.standIns) == 0 {
+		return s.held
+	}
+	return slices.Concat(s.held, s.standIns)
+}
+
 // room returns about how many more chains may begin.
 func (s *redirects) room(shortOfMemory bool) int {
+	return roomBeside(s.waits(), s.bytes, shortOfMemory)
+}
+
+func roomBeside(chains, bytes int, shortOfMemory bool) int {
 	most := maxAwaited
 	if shortOfMemory {
 		most /= 16
 	}
-	return most - max(len(s.awaited), s.bytes/(maxRedirectBytes/maxAwaited))
+	return most - max(chains, bytes/(maxRedirectBytes/maxAwaited))
 }
 
 func (s *redirects) isFull(shortOfMemory bool) bool { return s.room(shortOfMemory) <= 0 }
@@ -115,6 +131,7 @@ func (s *redirects) hold(r *heldRedirect, shortOfMemory bool) bool {
 		s.giveUp(r.awaits)
 		return false
 	}
+	r.unlikely = r.unlikely && s.sent[r.awaits] == nil // It cannot be let go, since the other partition would not know.
 	s.keep(r)
 	s.due = s.due || len(s.parked) > 0
 	return true
@@ -213,11 +230,14 @@ func (s *redirects) renew(key uint64, since time.Time) {
 	}
 }
 
-func (s *redirects) isAwaited(key uint64) bool { return !s.awaited[key].since.IsZero() }
+func (s *redirects) isAwaited(key uint64) bool {
+	return !s.awaited[key].since.IsZero() || s.sent[key] != nil
+}
 
 func (s *redirects) forget(key uint64) {
 	if s.isAwaited(key) {
 		delete(s.awaited, key)
+		delete(s.sent, key)
 		s.due, s.changed = true, true
 	}
 }
@@ -233,7 +253,8 @@ func (s *redirects) giveUp(key uint64) {
 }
 
 func (s *redirects) isOrphan(key uint64) bool {
-	return s.isAwaited(key) && !slices.ContainsFunc(s.held, func(r *heldRedirect) bool { return r.awaits == key })
+	awaits := func(r *heldRedirect) bool { return r.awaits == key }
+	return s.isAwaited(key) && !slices.ContainsFunc(s.held, awaits) && !slices.ContainsFunc(s.standIns, awaits)
 }
 
 // park keeps a target back until its redirect is held again, so that it is not saved before that. It reports whether it did.
@@ -263,11 +284,14 @@ func (s *redirects) forgetAll() {
 	for key := range s.awaited {
 		s.forget(key)
 	}
+	for key := range s.sent {
+		s.forget(key)
+	}
 }
 
 // passOn has the redirect that waited for a check wait for the check's target.
 func (s *redirects) passOn(from, to uint64) {
-	for _, r := range s.held {
+	for _, r := range s.waiting() {
 		if r.awaits == from {
 			r.awaits = to
 		}
@@ -302,12 +326,12 @@ func (s *redirects) addCheck(key uint64) {
 
 // commit returns what the log must hold, or nil if it has that already.
 func (s *redirects) commit(checkpoint bool) *wire.Redirects {
-	if !s.changed && (!checkpoint || len(s.awaited)+len(s.checks)+len(s.begun) == 0) {
+	if !s.changed && (!checkpoint || len(s.awaited)+len(s.checks)+len(s.begun)+len(s.standIns) == 0) {
 		return nil
 	}
 	s.changed = false
 	stored := &wire.Redirects{Awaited: slices.Sorted(maps.Keys(s.awaited)), Checks: slices.Clone(s.checks)}
-	stored.Begun = slices.Sorted(maps.Keys(s.begun))
+	stored.Begun, stored.OwesAnswers = slices.Sorted(maps.Keys(s.begun)), len(s.standIns) > 0
 	for _, key := range stored.Awaited {
 		if s.awaited[key].linked {
 			stored.Linked = append(stored.Linked, key)
@@ -321,6 +345,7 @@ func (s *redirects) restore(now time.Time, stored *wire.Redirects) {
 		return
 	}
 	*s = redirects{knownChecks: knownChecks{listed: map[uint64]bool{}}, begun: map[uint64]bool{}}
+	s.owedAnswers, s.changed = stored.OwesAnswers, stored.OwesAnswers
 	for _, key := range stored.Begun {
 		s.begun[key] = true
 	}

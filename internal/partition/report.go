@@ -50,12 +50,13 @@ func (p *division) status(now time.Time) *wire.PartStatus {
 	stats, q := p.frontier.Stats(), p.queue
 	unsentBytes, unsentEmbeds := p.post.Unsent()
 	// Others take it that the archive has all that a partition without work will bring.
-	mayGoOn := !p.isAdopted() || unsentBytes > 0 || !p.frontier.AllReported()
+	mayGoOn := !p.isAdopted() || unsentBytes > 0 || p.chains.hasLettersOut() || !p.frontier.AllReported()
 	s := &wire.PartStatus{
 		Version: p.version, Conclusion: p.carryover.conclude(), Granted: p.grant.pages, Halted: p.budget.halted() || p.budget.webDown(),
 		Fetching: mayGoOn || !stats.Exhausted,
 		Working:  mayGoOn || q.inPhase[working]+q.inPhase[resting] > 0 || q.window.unfinished() > 0,
 		Own:      stats.Unread || q.ownHosts > 0 || q.window.own() > 0,
+		Asking:   mayGoOn || p.hasMailOut() || !p.chains.onlyRedirectsAreLeft() || p.redirects.due,
 		Pending:  max(stats.Pending-int64(len(p.redirects.awaited)), 0),
 		Files:    p.files.report(p.common), ExpiringAt: p.results.expiringHosts(),
 		Embeds: q.reserve.waiting + p.frontier.UnreportedEmbeds() + unsentEmbeds,

@@ -24,24 +24,18 @@ const (
 
 // A lookup is the search for one origin's rules, through any redirects.
 type lookup struct {
-	origin       string
-	page         crawl.Entry // for whose sake it began
-	waiting      *task       // that page, until it has failed
-	host         *host       // blocked meanwhile
-	probe        bool        // it began while the host was in trouble
-	isForerunner bool        // its page is one, so the crawl may never come to explore the site
-	redirects    int
-	cookies      bool // one of its requests has had some
+	origin    string
+	page      crawl.Entry // for whose sake it began
+	waiting   *task       // that page, until it has failed
+	host      *host       // blocked meanwhile
+	probe     bool        // it began while the host was in trouble
+	redirects int
+	cookies   bool // one of its requests has had some
 }
 
 // wantsSitemaps reports whether the lookup is for a site that the crawl explores. It is not, if
 // the crawl came there for an embed. A nil lookup wants none.
-func (l *lookup) wantsSitemaps() bool { return l != nil && !l.isForerunner && l.page.WantsSitemaps() }
-
-// isServedBy reports whether some rules, which may be nil, are all that a task needs of its robots.txt.
-func (t *task) isServedBy(e *robotstxt.Entry) bool {
-	return e.Serves(t.item.Entry) || e != nil && t.isForerunner
-}
+func (l *lookup) wantsSitemaps() bool { return l != nil && l.page.WantsSitemaps() }
 
 func (p *permits) obeysRobots() bool { return p.spec.Politeness.ReadsRobots() }
 
@@ -75,7 +69,7 @@ func (p *permits) checkRobots(now time.Time, t *task) verdict {
 	if e != nil {
 		p.obeyDelay(now, t.host, e) // also from rules that have expired, so that the next ones can lower it
 	}
-	if !t.isServedBy(e) || now.After(e.Expires) {
+	if !e.Serves(t.item.Entry) || now.After(e.Expires) {
 		e = p.othersRobots(now, t)
 	}
 	if e == nil {
@@ -122,7 +116,7 @@ func (p *permits) obeyDelay(now time.Time, h *host, e *robotstxt.Entry) {
 // beginLookup begins a lookup for the origin of a page. The host's pages wait for it.
 func (p *permits) beginLookup(now time.Time, t *task) {
 	h := t.host
-	l := &lookup{origin: weburl.Origin(t.item.URL), page: t.item.Entry, waiting: t, host: h, probe: h.trouble.InTrouble(), isForerunner: t.isForerunner}
+	l := &lookup{origin: weburl.Origin(t.item.URL), page: t.item.Entry, waiting: t, host: h, probe: h.trouble.InTrouble()}
 	h.blocked, h.blockedBy = true, t
 	h.sought = l.origin
 	p.queueLookup(now, l, l.origin+robotsPath)
@@ -212,9 +206,6 @@ func (p *permits) lookupAnswered(now time.Time, t *task, result *wire.Result) {
 	}
 	p.triage.robotsServed(now, l)
 	page := l.page
-	if l.isForerunner { // The crawl wants no more of the site than of an embed's. A better way has the file read again.
-		page = page.AtRank(page.RankOf(crawl.HopEmbed))
-	}
 	if len(result.Links) > 0 {
 		from := page
 		from.URL = t.item.URL
@@ -252,7 +243,7 @@ func (p *permits) finishLookup(now time.Time, t *task, e *robotstxt.Entry) {
 		if t.allowed || weburl.Origin(t.item.URL) != e.Origin {
 			return false
 		}
-		return p.robotsBind(t.item.Entry) && t.isServedBy(e) && p.checkRobots(now, t) == givenUp
+		return p.robotsBind(t.item.Entry) && e.Serves(t.item.Entry) && p.checkRobots(now, t) == givenUp
 	})
 	p.hosts.hostChanged(now, h)
 }

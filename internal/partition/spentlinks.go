@@ -59,8 +59,8 @@ func (p *chains) judgeLaterAnswer(now time.Time, t *task, target string) {
 	t.firstAnswer, t.item.Details = nil, first.item.Details
 	firstTarget := first.result.Redirect.Target
 	if target == "" || hasWalked || !p.jars.askWithInnerCookies(now, t, firstTarget) {
-		first.stands = true
-		p.saveRedirect(now, t, first, false)
+		first.stands, first.seenBefore = true, false
+		p.saveRedirect(now, t, first)
 	} else if target != firstTarget {
 		t.firstAnswer = first
 	}

@@ -10,14 +10,13 @@ import (
 // A task is a URL that has left the frontier's queue and has no outcome yet, or
 // a robots.txt. It is in one place at a time: one of a host's lists, or a loan.
 type task struct {
-	item         frontier.Item
-	host         *host
-	aborts       int32
-	cuts         int    // those of its aborts that the gate asked for
-	lost         int    // loans that expired with it
-	allowed      bool   // by robots.txt
-	checkKey     uint64 // unless zero, it is a check of cookies from outside the frontier, and is awaited under this key
-	isForerunner bool   // it has a checkKey, and is asked for in place of another partition: see forerunners.go
+	item     frontier.Item
+	host     *host
+	aborts   int32
+	cuts     int    // those of its aborts that the gate asked for
+	lost     int    // loans that expired with it
+	allowed  bool   // by robots.txt
+	checkKey uint64 // unless zero, it is a check of cookies from outside the frontier, and is awaited under this key
 
 	checkedUnder uint64 // the ID of the exclusions for which excluded is known
 	excluded     bool

@@ -50,7 +50,7 @@ func (p *Partition) Tick(now time.Time) (TickResult, error) {
 		}
 	}
 	result.Round = p.carryover.beginRound()
-	if len(p.chains.redirects.awaited) > 0 || p.frontier.CountPutOff() > 0 || p.carryover.awaitsBacklog() {
+	if p.chains.redirects.waits() > 0 || p.frontier.CountPutOff() > 0 || p.carryover.awaitsBacklog() {
 		result.Next = wait.Earliest(result.Next, now.Add(reviewEvery))
 	}
 	if p.departure.handOver.wanted {

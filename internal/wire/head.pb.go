@@ -2968,10 +2968,11 @@ func (x *RenderPage) GetRanToEnd() bool {
 // Redirects is what the next holder needs to hold the same redirects, as digests of URLs.
 type Redirects struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Awaited       []uint64               `protobuf:"fixed64,1,rep,packed,name=awaited,proto3" json:"awaited,omitempty"` // targets that have no outcome yet
-	Checks        []uint64               `protobuf:"fixed64,2,rep,packed,name=checks,proto3" json:"checks,omitempty"`   // of cookies. The frontier has seen them, but they are not saved
-	Linked        []uint64               `protobuf:"fixed64,3,rep,packed,name=linked,proto3" json:"linked,omitempty"`   // those of the awaited to which a link leads too
-	Begun         []uint64               `protobuf:"fixed64,165,rep,packed,name=begun,proto3" json:"begun,omitempty"`   // the links that have redirected, and have no outcome yet. No limit on links stops these any more
+	Awaited       []uint64               `protobuf:"fixed64,1,rep,packed,name=awaited,proto3" json:"awaited,omitempty"`                      // targets that have no outcome yet
+	Checks        []uint64               `protobuf:"fixed64,2,rep,packed,name=checks,proto3" json:"checks,omitempty"`                        // of cookies. The frontier has seen them, but they are not saved
+	Linked        []uint64               `protobuf:"fixed64,3,rep,packed,name=linked,proto3" json:"linked,omitempty"`                        // those of the awaited to which a link leads too
+	Begun         []uint64               `protobuf:"fixed64,165,rep,packed,name=begun,proto3" json:"begun,omitempty"`                        // the links that have redirected, and have no outcome yet. No limit on links stops these any more
+	OwesAnswers   bool                   `protobuf:"varint,335,opt,name=owes_answers,json=owesAnswers,proto3" json:"owes_answers,omitempty"` // to letters of other parts. Only the holder's memory has those letters
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3032,6 +3033,13 @@ func (x *Redirects) GetBegun() []uint64 {
 		return x.Begun
 	}
 	return nil
+}
+
+func (x *Redirects) GetOwesAnswers() bool {
+	if x != nil {
+		return x.OwesAnswers
+	}
+	return false
 }
 
 // SiteCookies are the cookies of one registrable domain, oldest first.
@@ -4810,12 +4818,13 @@ const file_head_proto_rawDesc = "" +
 	"\bfurthest\x18\x11 \x01(\x05R\bfurthest\x12\x16\n" +
 	"\x06stalls\x18\x12 \x01(\x05R\x06stalls\x12\x1c\n" +
 	"\n" +
-	"ran_to_end\x18\x13 \x01(\bR\branToEndJ\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\b\x0f\x10\x10\"l\n" +
+	"ran_to_end\x18\x13 \x01(\bR\branToEndJ\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\b\x0f\x10\x10\"\x90\x01\n" +
 	"\tRedirects\x12\x18\n" +
 	"\aawaited\x18\x01 \x03(\x06R\aawaited\x12\x16\n" +
 	"\x06checks\x18\x02 \x03(\x06R\x06checks\x12\x16\n" +
 	"\x06linked\x18\x03 \x03(\x06R\x06linked\x12\x15\n" +
-	"\x05begun\x18\xa5\x01 \x03(\x06R\x05begun\"z\n" +
+	"\x05begun\x18\xa5\x01 \x03(\x06R\x05begun\x12\"\n" +
+	"\fowes_answers\x18\xcf\x02 \x01(\bR\vowesAnswers\"z\n" +
 	"\vSiteCookies\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12+\n" +
 	"\acookies\x18\x02 \x03(\v2\x11.fairshare.CookieR\acookies\x12\x18\n" +

@@ -198,6 +198,7 @@ type Parcel struct {
 	// Likewise: a file that a page at page_host embeds, such as a style sheet, names files at embedded_host, which is of this bucket.
 	EmbeddedHost  string `protobuf:"bytes,270,opt,name=embedded_host,json=embeddedHost,proto3" json:"embedded_host,omitempty"`
 	PageHost      string `protobuf:"bytes,271,opt,name=page_host,json=pageHost,proto3" json:"page_host,omitempty"`
+	IsLetter      bool   `protobuf:"varint,335,opt,name=is_letter,json=isLetter,proto3" json:"is_letter,omitempty"` // the data is a Letter
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,6 +296,13 @@ func (x *Parcel) GetPageHost() string {
 	return ""
 }
 
+func (x *Parcel) GetIsLetter() bool {
+	if x != nil {
+		return x.IsLetter
+	}
+	return false
+}
+
 var File_part_proto protoreflect.FileDescriptor
 
 const file_part_proto_rawDesc = "" +
@@ -318,7 +326,7 @@ const file_part_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"P\n" +
 	"\x05Batch\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12+\n" +
-	"\aparcels\x18\x02 \x03(\v2\x11.fairshare.ParcelR\aparcels\"\xff\x01\n" +
+	"\aparcels\x18\x02 \x03(\v2\x11.fairshare.ParcelR\aparcels\"\x9d\x02\n" +
 	"\x06Parcel\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\x11R\x06bucket\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x14\n" +
@@ -328,7 +336,8 @@ const file_part_proto_rawDesc = "" +
 	"\awidened\x18\x06 \x01(\bR\awidened\x12\x18\n" +
 	"\aconsent\x18\a \x01(\fR\aconsent\x12$\n" +
 	"\rembedded_host\x18\x8e\x02 \x01(\tR\fembeddedHost\x12\x1c\n" +
-	"\tpage_host\x18\x8f\x02 \x01(\tR\bpageHostB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
+	"\tpage_host\x18\x8f\x02 \x01(\tR\bpageHost\x12\x1c\n" +
+	"\tis_letter\x18\xcf\x02 \x01(\bR\bisLetterB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
 
 var (
 	file_part_proto_rawDescOnce sync.Once

@@ -186,6 +186,7 @@ type PartStatus struct {
 	Fetching      bool        `protobuf:"varint,6,opt,name=fetching,proto3" json:"fetching,omitempty"` // it has URLs left, or links to sieve
 	Working       bool        `protobuf:"varint,7,opt,name=working,proto3" json:"working,omitempty"`   // it has hosts that are not overdue
 	Own           bool        `protobuf:"varint,8,opt,name=own,proto3" json:"own,omitempty"`           // it has work at hosts that are no third parties
+	Asking        bool        `protobuf:"varint,335,opt,name=asking,proto3" json:"asking,omitempty"`   // it has more to do than to wait for the targets of redirects
 	Pending       int64       `protobuf:"varint,9,opt,name=pending,proto3" json:"pending,omitempty"`   // URLs
 	Embeds        int64       `protobuf:"varint,10,opt,name=embeds,proto3" json:"embeds,omitempty"`    // pending or unsieved
 	Files         *FilePlaces `protobuf:"bytes,13,opt,name=files,proto3" json:"files,omitempty"`
@@ -292,6 +293,13 @@ func (x *PartStatus) GetWorking() bool {
 func (x *PartStatus) GetOwn() bool {
 	if x != nil {
 		return x.Own
+	}
+	return false
+}
+
+func (x *PartStatus) GetAsking() bool {
+	if x != nil {
+		return x.Asking
 	}
 	return false
 }
@@ -633,6 +641,7 @@ type Totals struct {
 	Fetching      bool     `protobuf:"varint,9,opt,name=fetching,proto3" json:"fetching,omitempty"`
 	Working       bool     `protobuf:"varint,10,opt,name=working,proto3" json:"working,omitempty"`
 	Own           bool     `protobuf:"varint,11,opt,name=own,proto3" json:"own,omitempty"`
+	Asking        bool     `protobuf:"varint,335,opt,name=asking,proto3" json:"asking,omitempty"`
 	ExpiringAt    []uint64 `protobuf:"fixed64,12,rep,packed,name=expiring_at,json=expiringAt,proto3" json:"expiring_at,omitempty"` // of some parts, if they have many
 	Sending       bool     `protobuf:"varint,260,opt,name=sending,proto3" json:"sending,omitempty"`                                // some other part has not stopped
 	Halted        bool     `protobuf:"varint,261,opt,name=halted,proto3" json:"halted,omitempty"`                                  // some other part is halted, or silent
@@ -747,6 +756,13 @@ func (x *Totals) GetOwn() bool {
 	return false
 }
 
+func (x *Totals) GetAsking() bool {
+	if x != nil {
+		return x.Asking
+	}
+	return false
+}
+
 func (x *Totals) GetExpiringAt() []uint64 {
 	if x != nil {
 		return x.ExpiringAt
@@ -797,7 +813,7 @@ const file_root_proto_rawDesc = "" +
 	"\n" +
 	"TakenEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xd3\x03\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xec\x03\n" +
 	"\n" +
 	"PartStatus\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x12\n" +
@@ -811,7 +827,8 @@ const file_root_proto_rawDesc = "" +
 	"\x06halted\x18\x85\x02 \x01(\bR\x06halted\x12\x1a\n" +
 	"\bfetching\x18\x06 \x01(\bR\bfetching\x12\x18\n" +
 	"\aworking\x18\a \x01(\bR\aworking\x12\x10\n" +
-	"\x03own\x18\b \x01(\bR\x03own\x12\x18\n" +
+	"\x03own\x18\b \x01(\bR\x03own\x12\x17\n" +
+	"\x06asking\x18\xcf\x02 \x01(\bR\x06asking\x12\x18\n" +
 	"\apending\x18\t \x01(\x03R\apending\x12\x16\n" +
 	"\x06embeds\x18\n" +
 	" \x01(\x03R\x06embeds\x12+\n" +
@@ -846,7 +863,7 @@ const file_root_proto_rawDesc = "" +
 	"\asettled\x18\x0f \x01(\x03R\asettled\"F\n" +
 	"\x04Mail\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x05R\x04from\x12*\n" +
-	"\abatches\x18\x02 \x03(\v2\x10.fairshare.BatchR\abatches\"\xf9\x02\n" +
+	"\abatches\x18\x02 \x03(\v2\x10.fairshare.BatchR\abatches\"\x92\x03\n" +
 	"\x06Totals\x12\x14\n" +
 	"\x05parts\x18\x01 \x01(\x05R\x05parts\x12\x14\n" +
 	"\x05saved\x18\x02 \x01(\x03R\x05saved\x12\x16\n" +
@@ -859,7 +876,8 @@ const file_root_proto_rawDesc = "" +
 	"\bfetching\x18\t \x01(\bR\bfetching\x12\x18\n" +
 	"\aworking\x18\n" +
 	" \x01(\bR\aworking\x12\x10\n" +
-	"\x03own\x18\v \x01(\bR\x03own\x12\x1f\n" +
+	"\x03own\x18\v \x01(\bR\x03own\x12\x17\n" +
+	"\x06asking\x18\xcf\x02 \x01(\bR\x06asking\x12\x1f\n" +
 	"\vexpiring_at\x18\f \x03(\x06R\n" +
 	"expiringAt\x12\x19\n" +
 	"\asending\x18\x84\x02 \x01(\bR\asending\x12\x17\n" +

@@ -202,6 +202,61 @@ func (Failure_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_visit_proto_rawDescGZIP(), []int{4, 0}
 }
 
+type Letter_Kind int32
+
+const (
+	Letter_FOLLOW    Letter_Kind = 0 // the sender holds a redirect, and waits for its target
+	Letter_ENDED     Letter_Kind = 1 // the target has an outcome, or is not worth waiting for
+	Letter_CAME_BACK Letter_Kind = 2 // the target is a check of cookies
+	Letter_FULL      Letter_Kind = 3 // the receiver has no room for another chain, and must be asked again
+	Letter_FORGOTTEN Letter_Kind = 4 // to every part: a new holder lacks the letters that were to be answered
+)
+
+// Enum value maps for Letter_Kind.
+var (
+	Letter_Kind_name = map[int32]string{
+		0: "FOLLOW",
+		1: "ENDED",
+		2: "CAME_BACK",
+		3: "FULL",
+		4: "FORGOTTEN",
+	}
+	Letter_Kind_value = map[string]int32{
+		"FOLLOW":    0,
+		"ENDED":     1,
+		"CAME_BACK": 2,
+		"FULL":      3,
+		"FORGOTTEN": 4,
+	}
+)
+
+func (x Letter_Kind) Enum() *Letter_Kind {
+	p := new(Letter_Kind)
+	*p = x
+	return p
+}
+
+func (x Letter_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Letter_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_visit_proto_enumTypes[3].Descriptor()
+}
+
+func (Letter_Kind) Type() protoreflect.EnumType {
+	return &file_visit_proto_enumTypes[3]
+}
+
+func (x Letter_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Letter_Kind.Descriptor instead.
+func (Letter_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_visit_proto_rawDescGZIP(), []int{9, 0}
+}
+
 // Visit is one connection's turn at one host. Its first request may be made at once.
 type Visit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1194,6 +1249,7 @@ type Chain struct {
 	Earlier       []uint64               `protobuf:"fixed64,2,rep,packed,name=earlier,proto3" json:"earlier,omitempty"`        // digests of the URLs before its Via, oldest first
 	HeldIds       []*Cookie              `protobuf:"bytes,10,rep,name=held_ids,json=heldIds,proto3" json:"held_ids,omitempty"` // that its Via has set, and that it gets only if it is turned away
 	Returns       int32                  `protobuf:"varint,3,opt,name=returns,proto3" json:"returns,omitempty"`                // how often they have come back to one of their own URLs
+	Sent          []uint64               `protobuf:"fixed64,335,rep,packed,name=sent,proto3" json:"sent,omitempty"`            // in a divided crawl: a digest of each earlier URL with the chain's cookies that it got, if it got any
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1256,6 +1312,130 @@ func (x *Chain) GetReturns() int32 {
 	return 0
 }
 
+func (x *Chain) GetSent() []uint64 {
+	if x != nil {
+		return x.Sent
+	}
+	return nil
+}
+
+// A Letter is mail about a chain of redirects that crosses from one part of a divided crawl to another.
+type Letter struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          Letter_Kind            `protobuf:"varint,1,opt,name=kind,proto3,enum=fairshare.Letter_Kind" json:"kind,omitempty"`
+	Wait          uint64                 `protobuf:"fixed64,2,opt,name=wait,proto3" json:"wait,omitempty"`                              // the same in a FOLLOW and its answer
+	From          *Task                  `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`                                // FOLLOW: the URL that has redirected
+	Link          []byte                 `protobuf:"bytes,4,opt,name=link,proto3" json:"link,omitempty"`                                // a crawl.Links with its target
+	Unlikely      bool                   `protobuf:"varint,5,opt,name=unlikely,proto3" json:"unlikely,omitempty"`                       // to come back
+	Crowded       bool                   `protobuf:"varint,6,opt,name=crowded,proto3" json:"crowded,omitempty"`                         // the sender is short of room for its redirects
+	SeenBefore    bool                   `protobuf:"varint,7,opt,name=seen_before,json=seenBefore,proto3" json:"seen_before,omitempty"` // ENDED: the target was not asked for this chain's sake
+	Broken        bool                   `protobuf:"varint,8,opt,name=broken,proto3" json:"broken,omitempty"`                           // the target is a check, and is not saved
+	Page          string                 `protobuf:"bytes,9,opt,name=page,proto3" json:"page,omitempty"`                                // CAME_BACK: to this URL
+	Chain         *Chain                 `protobuf:"bytes,10,opt,name=chain,proto3" json:"chain,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Letter) Reset() {
+	*x = Letter{}
+	mi := &file_visit_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Letter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Letter) ProtoMessage() {}
+
+func (x *Letter) ProtoReflect() protoreflect.Message {
+	mi := &file_visit_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Letter.ProtoReflect.Descriptor instead.
+func (*Letter) Descriptor() ([]byte, []int) {
+	return file_visit_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Letter) GetKind() Letter_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Letter_FOLLOW
+}
+
+func (x *Letter) GetWait() uint64 {
+	if x != nil {
+		return x.Wait
+	}
+	return 0
+}
+
+func (x *Letter) GetFrom() *Task {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *Letter) GetLink() []byte {
+	if x != nil {
+		return x.Link
+	}
+	return nil
+}
+
+func (x *Letter) GetUnlikely() bool {
+	if x != nil {
+		return x.Unlikely
+	}
+	return false
+}
+
+func (x *Letter) GetCrowded() bool {
+	if x != nil {
+		return x.Crowded
+	}
+	return false
+}
+
+func (x *Letter) GetSeenBefore() bool {
+	if x != nil {
+		return x.SeenBefore
+	}
+	return false
+}
+
+func (x *Letter) GetBroken() bool {
+	if x != nil {
+		return x.Broken
+	}
+	return false
+}
+
+func (x *Letter) GetPage() string {
+	if x != nil {
+		return x.Page
+	}
+	return ""
+}
+
+func (x *Letter) GetChain() *Chain {
+	if x != nil {
+		return x.Chain
+	}
+	return nil
+}
+
 // Terms are what a worker needs to know to run a crawl's visits.
 type Terms struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1271,7 +1451,7 @@ type Terms struct {
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_visit_proto_msgTypes[9]
+	mi := &file_visit_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1463,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_visit_proto_msgTypes[9]
+	mi := &file_visit_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1476,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_visit_proto_rawDescGZIP(), []int{9}
+	return file_visit_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Terms) GetVersion() int64 {
@@ -1363,7 +1543,7 @@ type ExchangeRequest struct {
 
 func (x *ExchangeRequest) Reset() {
 	*x = ExchangeRequest{}
-	mi := &file_visit_proto_msgTypes[10]
+	mi := &file_visit_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1555,7 @@ func (x *ExchangeRequest) String() string {
 func (*ExchangeRequest) ProtoMessage() {}
 
 func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_visit_proto_msgTypes[10]
+	mi := &file_visit_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1568,7 @@ func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeRequest) Descriptor() ([]byte, []int) {
-	return file_visit_proto_rawDescGZIP(), []int{10}
+	return file_visit_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ExchangeRequest) GetCrawl() string {
@@ -1496,7 +1676,7 @@ type ExchangeReply struct {
 
 func (x *ExchangeReply) Reset() {
 	*x = ExchangeReply{}
-	mi := &file_visit_proto_msgTypes[11]
+	mi := &file_visit_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1688,7 @@ func (x *ExchangeReply) String() string {
 func (*ExchangeReply) ProtoMessage() {}
 
 func (x *ExchangeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_visit_proto_msgTypes[11]
+	mi := &file_visit_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1701,7 @@ func (x *ExchangeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeReply.ProtoReflect.Descriptor instead.
 func (*ExchangeReply) Descriptor() ([]byte, []int) {
-	return file_visit_proto_rawDescGZIP(), []int{11}
+	return file_visit_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExchangeReply) GetGone() bool {
@@ -1725,13 +1905,34 @@ const file_visit_proto_rawDesc = "" +
 	"\bRedirect\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12\x18\n" +
-	"\aentries\x18\x03 \x01(\fR\aentries\"\x96\x01\n" +
+	"\aentries\x18\x03 \x01(\fR\aentries\"\xab\x01\n" +
 	"\x05Chain\x12+\n" +
 	"\acookies\x18\x01 \x03(\v2\x11.fairshare.CookieR\acookies\x12\x18\n" +
 	"\aearlier\x18\x02 \x03(\x06R\aearlier\x12,\n" +
 	"\bheld_ids\x18\n" +
 	" \x03(\v2\x11.fairshare.CookieR\aheldIds\x12\x18\n" +
-	"\areturns\x18\x03 \x01(\x05R\areturns\"\xa0\x01\n" +
+	"\areturns\x18\x03 \x01(\x05R\areturns\x12\x13\n" +
+	"\x04sent\x18\xcf\x02 \x03(\x06R\x04sent\"\xf3\x02\n" +
+	"\x06Letter\x12*\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x16.fairshare.Letter.KindR\x04kind\x12\x12\n" +
+	"\x04wait\x18\x02 \x01(\x06R\x04wait\x12#\n" +
+	"\x04from\x18\x03 \x01(\v2\x0f.fairshare.TaskR\x04from\x12\x12\n" +
+	"\x04link\x18\x04 \x01(\fR\x04link\x12\x1a\n" +
+	"\bunlikely\x18\x05 \x01(\bR\bunlikely\x12\x18\n" +
+	"\acrowded\x18\x06 \x01(\bR\acrowded\x12\x1f\n" +
+	"\vseen_before\x18\a \x01(\bR\n" +
+	"seenBefore\x12\x16\n" +
+	"\x06broken\x18\b \x01(\bR\x06broken\x12\x12\n" +
+	"\x04page\x18\t \x01(\tR\x04page\x12&\n" +
+	"\x05chain\x18\n" +
+	" \x01(\v2\x10.fairshare.ChainR\x05chain\"E\n" +
+	"\x04Kind\x12\n" +
+	"\n" +
+	"\x06FOLLOW\x10\x00\x12\t\n" +
+	"\x05ENDED\x10\x01\x12\r\n" +
+	"\tCAME_BACK\x10\x02\x12\b\n" +
+	"\x04FULL\x10\x03\x12\r\n" +
+	"\tFORGOTTEN\x10\x04\"\xa0\x01\n" +
 	"\x05Terms\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\tR\x05lease\x12\x12\n" +
@@ -1799,64 +2000,69 @@ func file_visit_proto_rawDescGZIP() []byte {
 	return file_visit_proto_rawDescData
 }
 
-var file_visit_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_visit_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_visit_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_visit_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_visit_proto_goTypes = []any{
 	(Answer)(0),             // 0: fairshare.Answer
 	(Outcome)(0),            // 1: fairshare.Outcome
 	(Failure_Kind)(0),       // 2: fairshare.Failure.Kind
-	(*Visit)(nil),           // 3: fairshare.Visit
-	(*Task)(nil),            // 4: fairshare.Task
-	(*VisitEnd)(nil),        // 5: fairshare.VisitEnd
-	(*Break)(nil),           // 6: fairshare.Break
-	(*Failure)(nil),         // 7: fairshare.Failure
-	(*Result)(nil),          // 8: fairshare.Result
-	(*Leftover)(nil),        // 9: fairshare.Leftover
-	(*Redirect)(nil),        // 10: fairshare.Redirect
-	(*Chain)(nil),           // 11: fairshare.Chain
-	(*Terms)(nil),           // 12: fairshare.Terms
-	(*ExchangeRequest)(nil), // 13: fairshare.ExchangeRequest
-	(*ExchangeReply)(nil),   // 14: fairshare.ExchangeReply
-	nil,                     // 15: fairshare.Result.SkipsEntry
-	(*Cookie)(nil),          // 16: fairshare.Cookie
-	(*LeftOut)(nil),         // 17: fairshare.LeftOut
-	(*Need)(nil),            // 18: fairshare.Need
-	(*HeldPage)(nil),        // 19: fairshare.HeldPage
-	(*Span)(nil),            // 20: fairshare.Span
+	(Letter_Kind)(0),        // 3: fairshare.Letter.Kind
+	(*Visit)(nil),           // 4: fairshare.Visit
+	(*Task)(nil),            // 5: fairshare.Task
+	(*VisitEnd)(nil),        // 6: fairshare.VisitEnd
+	(*Break)(nil),           // 7: fairshare.Break
+	(*Failure)(nil),         // 8: fairshare.Failure
+	(*Result)(nil),          // 9: fairshare.Result
+	(*Leftover)(nil),        // 10: fairshare.Leftover
+	(*Redirect)(nil),        // 11: fairshare.Redirect
+	(*Chain)(nil),           // 12: fairshare.Chain
+	(*Letter)(nil),          // 13: fairshare.Letter
+	(*Terms)(nil),           // 14: fairshare.Terms
+	(*ExchangeRequest)(nil), // 15: fairshare.ExchangeRequest
+	(*ExchangeReply)(nil),   // 16: fairshare.ExchangeReply
+	nil,                     // 17: fairshare.Result.SkipsEntry
+	(*Cookie)(nil),          // 18: fairshare.Cookie
+	(*LeftOut)(nil),         // 19: fairshare.LeftOut
+	(*Need)(nil),            // 20: fairshare.Need
+	(*HeldPage)(nil),        // 21: fairshare.HeldPage
+	(*Span)(nil),            // 22: fairshare.Span
 }
 var file_visit_proto_depIdxs = []int32{
-	4,  // 0: fairshare.Visit.tasks:type_name -> fairshare.Task
-	16, // 1: fairshare.Visit.cookies:type_name -> fairshare.Cookie
-	6,  // 2: fairshare.Task.broke:type_name -> fairshare.Break
-	16, // 3: fairshare.Task.cookies:type_name -> fairshare.Cookie
-	7,  // 4: fairshare.VisitEnd.failure:type_name -> fairshare.Failure
+	5,  // 0: fairshare.Visit.tasks:type_name -> fairshare.Task
+	18, // 1: fairshare.Visit.cookies:type_name -> fairshare.Cookie
+	7,  // 2: fairshare.Task.broke:type_name -> fairshare.Break
+	18, // 3: fairshare.Task.cookies:type_name -> fairshare.Cookie
+	8,  // 4: fairshare.VisitEnd.failure:type_name -> fairshare.Failure
 	0,  // 5: fairshare.VisitEnd.answers:type_name -> fairshare.Answer
-	4,  // 6: fairshare.VisitEnd.in_doubt:type_name -> fairshare.Task
+	5,  // 6: fairshare.VisitEnd.in_doubt:type_name -> fairshare.Task
 	2,  // 7: fairshare.Failure.kind:type_name -> fairshare.Failure.Kind
-	6,  // 8: fairshare.Failure.broke:type_name -> fairshare.Break
+	7,  // 8: fairshare.Failure.broke:type_name -> fairshare.Break
 	1,  // 9: fairshare.Result.outcome:type_name -> fairshare.Outcome
-	15, // 10: fairshare.Result.skips:type_name -> fairshare.Result.SkipsEntry
-	16, // 11: fairshare.Result.cookies:type_name -> fairshare.Cookie
-	17, // 12: fairshare.Result.left_out:type_name -> fairshare.LeftOut
-	10, // 13: fairshare.Result.redirect:type_name -> fairshare.Redirect
-	18, // 14: fairshare.Result.needs:type_name -> fairshare.Need
-	9,  // 15: fairshare.Result.leftovers:type_name -> fairshare.Leftover
-	19, // 16: fairshare.Result.skipped:type_name -> fairshare.HeldPage
-	4,  // 17: fairshare.Leftover.page:type_name -> fairshare.Task
-	8,  // 18: fairshare.Leftover.found:type_name -> fairshare.Result
-	16, // 19: fairshare.Chain.cookies:type_name -> fairshare.Cookie
-	16, // 20: fairshare.Chain.held_ids:type_name -> fairshare.Cookie
-	18, // 21: fairshare.Terms.needs:type_name -> fairshare.Need
-	5,  // 22: fairshare.ExchangeRequest.ends:type_name -> fairshare.VisitEnd
-	8,  // 23: fairshare.ExchangeRequest.results:type_name -> fairshare.Result
-	20, // 24: fairshare.ExchangeRequest.spans:type_name -> fairshare.Span
-	12, // 25: fairshare.ExchangeReply.terms:type_name -> fairshare.Terms
-	3,  // 26: fairshare.ExchangeReply.visits:type_name -> fairshare.Visit
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	17, // 10: fairshare.Result.skips:type_name -> fairshare.Result.SkipsEntry
+	18, // 11: fairshare.Result.cookies:type_name -> fairshare.Cookie
+	19, // 12: fairshare.Result.left_out:type_name -> fairshare.LeftOut
+	11, // 13: fairshare.Result.redirect:type_name -> fairshare.Redirect
+	20, // 14: fairshare.Result.needs:type_name -> fairshare.Need
+	10, // 15: fairshare.Result.leftovers:type_name -> fairshare.Leftover
+	21, // 16: fairshare.Result.skipped:type_name -> fairshare.HeldPage
+	5,  // 17: fairshare.Leftover.page:type_name -> fairshare.Task
+	9,  // 18: fairshare.Leftover.found:type_name -> fairshare.Result
+	18, // 19: fairshare.Chain.cookies:type_name -> fairshare.Cookie
+	18, // 20: fairshare.Chain.held_ids:type_name -> fairshare.Cookie
+	3,  // 21: fairshare.Letter.kind:type_name -> fairshare.Letter.Kind
+	5,  // 22: fairshare.Letter.from:type_name -> fairshare.Task
+	12, // 23: fairshare.Letter.chain:type_name -> fairshare.Chain
+	20, // 24: fairshare.Terms.needs:type_name -> fairshare.Need
+	6,  // 25: fairshare.ExchangeRequest.ends:type_name -> fairshare.VisitEnd
+	9,  // 26: fairshare.ExchangeRequest.results:type_name -> fairshare.Result
+	22, // 27: fairshare.ExchangeRequest.spans:type_name -> fairshare.Span
+	14, // 28: fairshare.ExchangeReply.terms:type_name -> fairshare.Terms
+	4,  // 29: fairshare.ExchangeReply.visits:type_name -> fairshare.Visit
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_visit_proto_init() }
@@ -1871,8 +2077,8 @@ func file_visit_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_visit_proto_rawDesc), len(file_visit_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   13,
+			NumEnums:      4,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,7 +1,6 @@
 # 2727. A divided crawl forgets the cookies that a check sets at another domain
 
-Status: open
-Still wrong: If a seed sends new visitors through another domain and back, a divided crawl does not send the cookies of that domain with its later requests there. The crawl warns if those requests are refused.
+Status: mended
 
 **Found by** an independent check with real processes, which compared divided crawls with whole ones.
 
@@ -9,6 +8,6 @@ Still wrong: If a seed sends new visitors through another domain and back, a div
 
 **Cause.** The seed's part follows the check itself, and puts the other domain's cookies into its own jar. Only cookies of consent go into the mail.
 
-**Fix.** None was attempted. Mailing every such cookie would be wrong under `"cookies": "all"`, where a new session id would replace the one that the other part has been using.
+**Fix.** [Entry 335](../335-letters-between-parts.md): only the part that has a URL asks for it, and a held redirect waits for that part's letter. So each part sees the cookies of its own domains.
 
-**Test.** `TestACookieThatASeedGetsAtAnotherPartsDomainIsSentThere` in `internal/partition` is expected to fail.
+**Test.** `TestACookieThatASeedGetsAtAnotherPartsDomainIsSentThere` in `internal/partition`.

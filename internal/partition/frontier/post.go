@@ -167,7 +167,7 @@ func (p Post) Receive(parcels []*wire.Parcel) error {
 	f := p.f
 	var letters []letter
 	for _, parcel := range parcels {
-		if !f.cfg.Part.has(int(parcel.Bucket)) {
+		if parcel.IsLetter || !f.cfg.Part.has(int(parcel.Bucket)) {
 			continue
 		}
 		var previous crawl.Entry

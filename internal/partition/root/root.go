@@ -251,7 +251,7 @@ const maxExpiringAt = 1024
 func (r *Root) totalsBeside(now time.Time, asker *part) *wire.Totals {
 	embeds, underWay := r.mailUnderWay()
 	unsure := underWay || !r.covers(adopted)
-	t := &wire.Totals{Parts: int32(r.partCount() - 1), ArchiveBytes: r.archiveBytes, Embeds: embeds, Fetching: unsure, Working: unsure, Own: unsure, Sending: unsure}
+	t := &wire.Totals{Parts: int32(r.partCount() - 1), ArchiveBytes: r.archiveBytes, Embeds: embeds, Fetching: unsure, Working: unsure, Own: unsure, Asking: unsure, Sending: unsure}
 	t.Halted = !r.covers(adopted)
 	for _, p := range r.parts {
 		if p == asker {
@@ -261,10 +261,10 @@ func (r *Root) totalsBeside(now time.Time, asker *part) *wire.Totals {
 		t.Saved, t.Failed = t.Saved+at.Saved, t.Failed+at.Failed
 		t.LinkedFiles, t.Tiles = t.LinkedFiles+at.LinkedFiles, t.Tiles+at.Tiles
 		if s == nil {
-			s = &wire.PartStatus{Fetching: true, Working: true, Own: true, Pending: max(pending(at), 0), Embeds: embedsLeft(at)}
+			s = &wire.PartStatus{Fetching: true, Working: true, Own: true, Asking: true, Pending: max(pending(at), 0), Embeds: embedsLeft(at)}
 		}
 		t.Halted = t.Halted || s.Halted || now.Sub(r.heard[p.adopted.Number]) > silentPart
-		t.Sending = t.Sending || !s.Stopped && !s.Released
+		t.Sending, t.Asking = t.Sending || !s.Stopped && !s.Released, t.Asking || s.Asking || s.Released
 		if t.LinkedFiles += max(s.Files.GetTaken()-at.LinkedFiles, 0); len(t.ExpiringAt) < maxExpiringAt {
 			t.ExpiringAt = append(t.ExpiringAt, s.ExpiringAt...)
 		}

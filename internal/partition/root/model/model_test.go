@@ -33,12 +33,10 @@ const (
 	collectsAtOneRevision rule = "the collector takes all heads at one revision"
 	collectsBackedUp      rule = "the collector goes only by heads that the backup has"
 
-	noWaitAcrossParts rule = "no redirect waits for another part"
-	scoutsSaveNothing rule = "a scout saves nothing"
-	scoutedIsMailed   rule = "a redirect's target is mailed although a scout has fetched it"
-	ownerKeepsLinks   rule = "the part that owns a link keeps it while it is out of scope"
-	scopeReachesAll   rule = "a wider scope is confirmed only once every part has it"
-	inheritedScope    rule = "a new part inherits the scope"
+	circlesAreEnded rule = "a wait for another part's redirect has an end"
+	ownerKeepsLinks rule = "the part that owns a link keeps it while it is out of scope"
+	scopeReachesAll rule = "a wider scope is confirmed only once every part has it"
+	inheritedScope  rule = "a new part inherits the scope"
 )
 
 // brokenBy has the first seed that fails without each rule. The search only begins there, so it survives a change to the model.
@@ -62,9 +60,7 @@ var brokenBy = map[rule]uint64{
 	collectsByParts:          0,
 	collectsAtOneRevision:    1,
 	collectsBackedUp:         0,
-	noWaitAcrossParts:        2,
-	scoutsSaveNothing:        2,
-	scoutedIsMailed:          9,
+	circlesAreEnded:          0,
 	ownerKeepsLinks:          4,
 	scopeReachesAll:          50,
 	inheritedScope:           4,
@@ -84,7 +80,7 @@ func TestTheProtocolOfADividedCrawlLosesAndRepeatsNothing(t *testing.T) {
 		}
 	}
 	t.Logf("%d runs had %v", runs, events)
-	for _, event := range []string{"crashes", "replaced holders", "restores", "splits", "lowered limits", "ends at max_pages", "deleted objects", "held redirects", "scouts"} {
+	for _, event := range []string{"crashes", "replaced holders", "restores", "splits", "lowered limits", "ends at max_pages", "deleted objects", "held redirects"} {
 		if events[event] == 0 {
 			t.Errorf("no run had %s", event)
 		}

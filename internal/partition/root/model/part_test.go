@@ -32,13 +32,17 @@ func (w *world) follow(h *holder, links set) {
 	}
 }
 
-// awaits reports whether a held redirect still waits for its target. A part can see a circle only among its own redirects.
+// awaits reports whether a held redirect still waits for its target. Of another part's target it learns what that part has committed,
+// as letters would tell it. A part can see a circle only among its own redirects.
 func (w *world) awaits(h *holder, url int) bool {
 	target := w.redirects[url].target
-	if h.part.own()&(1<<target) == 0 && w.lacks(noWaitAcrossParts) {
-		return !slices.ContainsFunc(w.now.root.archive, func(r record) bool { return r.url == target })
+	switch {
+	case h.part.own()&(1<<target) != 0:
+		return h.part.queue&^h.held&(1<<target) != 0
+	case w.redirects[target].temporary && !w.lacks(circlesAreEnded):
+		return false
 	}
-	return h.part.queue&^h.held&(1<<target) != 0
+	return slices.ContainsFunc(w.now.parts, func(p part) bool { return p.queue&(1<<target) != 0 })
 }
 
 func (w *world) fetch(h *holder) {
@@ -63,19 +67,11 @@ func (w *world) request(h *holder, url int) {
 		return
 	}
 	target, isFirst := set(1)<<to.target, to.temporary && h.held&(1<<url) == 0
-	switch {
-	case isFirst && (h.part.own()&target != 0 || w.lacks(noWaitAcrossParts)):
+	if isFirst {
 		h.held |= 1 << url
 		w.follow(h, target)
 		w.events["held redirects"]++
 		return
-	case isFirst: // A scout asks for the target, in case it is a check of cookies.
-		if w.events["scouts"]++; w.lacks(scoutsSaveNothing) && h.part.room() > 1 {
-			w.save(h, to.target, w.links())
-		} else if w.lacks(scoutedIsMailed) {
-			w.keep(h, url, target)
-			return
-		}
 	}
 	w.save(h, url, target)
 }
