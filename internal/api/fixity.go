@@ -19,3 +19,17 @@ type Verification struct {
 	Cold           int64     `json:"cold,omitzero" doc:"Those that the store lists with the right size, but does not give out, as in cold storage. Their bytes were not checked."`
 	ColdReplicated int64     `json:"cold_replicated,omitzero" doc:"Those of which the replica has such a copy."`
 }
+
+// LockedCopies is a part of the list of what a replica with Object Lock keeps of deleted crawls.
+type LockedCopies struct {
+	Copies []LockedCopy `json:"copies" nullable:"false"`
+	Next   *string      `json:"next" doc:"The cursor of the next part, or null after the last."`
+}
+
+// LockedCopy is the files that one crawl has lost, and that the replica's bucket has refused to erase.
+type LockedCopy struct {
+	Crawl   string     `json:"crawl"`
+	Objects int64      `json:"objects"`
+	Bytes   int64      `json:"bytes"`
+	Until   *time.Time `json:"until" doc:"When the last lock ends, and the files are erased. Null if a legal hold or a policy keeps them, which is then tried daily."`
+}

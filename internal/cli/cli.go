@@ -110,7 +110,7 @@ func newRoot() *cobra.Command {
 	group("Collections:", collectionCommand(), siteCommand(), searchCommand(), changesCommand(), diffCommand(), saveCommand(), importCommand(), blockCommand(), releaseCommand())
 	group("Running a cluster:", demoCommand(), upCommand(),
 		withSecret(coordinatorCommand()), withSecret(workerCommand()), withSecret(rendererCommand()), cellCommand())
-	group("For its operator:", clusterCommand(), tenantCommand(), hostCommand(), withSecret(ledgerCommand()), profileCommand())
+	group("For its operator:", clusterCommand(), tenantCommand(), hostCommand(), withSecret(ledgerCommand()), replicaCommand(), profileCommand())
 	return root
 }
 

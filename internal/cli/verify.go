@@ -38,10 +38,26 @@ func verifyCommand() *cobra.Command {
 		if v := c.Fixity.Verified; v != nil && !c.Fixity.Verifying { // Until then, these are the findings of an earlier check.
 			row(w, fmt.Sprintf("%s checked: %d damaged, %d restored, %d sound in a replica", plural(int(v.Objects), "object"), v.Damaged, v.Restored, v.Replicated))
 			if v.Cold+v.ColdReplicated > 0 {
-				row(w, fmt.Sprintf("%d in the store and %d in the replica are cold or withheld, so only their sizes were checked", v.Cold, v.ColdReplicated))
+				row(w, fmt.Sprintf("%d in the store and %d in the replica are cold or withheld, so their bytes were not read", v.Cold, v.ColdReplicated))
 			}
 		}
 	})
+}
+
+func replicaCommand() *cobra.Command {
+	locked := &cobra.Command{Use: "locked", Short: "List the deleted crawls of which the replica's Object Lock keeps copies", Args: cobra.NoArgs}
+	return parent("replica", "Look after the second copy", withCall(locked, func(ctx context.Context, c *client.Client, _ []string) (api.LockedCopies, error) {
+		return c.LockedCopies(ctx)
+	}, func(w io.Writer, list api.LockedCopies) {
+		row(w, "CRAWL", "OBJECTS", "SIZE", "LOCKED UNTIL")
+		for _, c := range list.Copies {
+			until := "no date: a legal hold or a policy"
+			if c.Until != nil {
+				until = c.Until.Format(time.RFC3339)
+			}
+			row(w, c.Crawl, c.Objects, size(c.Bytes), until)
+		}
+	}))
 }
 
 func addFixityFlags(flags *pflag.FlagSet, every *time.Duration, replica *string) {

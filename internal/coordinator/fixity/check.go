@@ -3,6 +3,7 @@ package fixity
 import (
 	"context"
 	"errors"
+	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -156,10 +157,12 @@ func (b *batch) end(ctx context.Context, walked error) error {
 // check leaves a sound copy of an object on each side, or else gives its crawl a warning. It fails only if it cannot tell which.
 func (b *batch) check(c ledger.Crawl, o archive.Object) (*wire.Findings, error) {
 	found, replica := &wire.Findings{Objects: 1}, b.second()
+	var sum []byte // of the store's copy, if that has been found sound and the replica can tell its own
 	if b.copies {
 		replica = b.replica
 	} else {
-		doubt := b.main.scan(b.ctx, o, b.pace)
+		var doubt doubt
+		doubt, sum = b.scanMain(o)
 		if doubt.withheld {
 			found.Cold = 1
 		}
@@ -184,7 +187,7 @@ func (b *batch) check(c ledger.Crawl, o archive.Object) (*wire.Findings, error) 
 	} else if replica == nil {
 		return found, b.leaveUnchecked(c.ID)
 	}
-	doubt := replica.scan(b.ctx, o, b.pace)
+	doubt := b.judgeCold(o, replica.scan(b.ctx, o, b.pace, io.Discard), sum)
 	written, lost, failure := b.repair(c, o, doubt, replica, b.main)
 	switch {
 	case doubt.withheld:

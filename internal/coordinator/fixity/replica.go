@@ -49,6 +49,7 @@ type replicator struct {
 	leash              *leash
 	probed             time.Time
 	owned              *ownedReplica
+	hiddenVersions     sync.Once
 
 	mu        sync.Mutex
 	copied    map[string]rules.Copyables // of the crawls in the ledger
@@ -76,7 +77,7 @@ func (k *keeper) startReplicating(ctx context.Context) {
 	for name, step := range map[string]func(context.Context) error{
 		"copy to the replica": r.follow, "fill the replica": r.fill, "restore damaged objects": r.restore,
 		"copy ended crawls' records": r.mirrorRecords, "check ended crawls' records": r.checkRecords, "renew the replica's baton": r.owned.renew,
-		"copy backlogs": r.mirrorBacklogs,
+		"copy backlogs": r.mirrorBacklogs, "erase copies whose locks have ended": r.eraseUnlocked,
 	} {
 		k.repeat(ctx, name, func(ctx context.Context) error {
 			if k.second() == nil {
@@ -301,24 +302,36 @@ func (r *replicator) prune(ctx context.Context, id string) error {
 	if err != nil {
 		return err
 	}
+	isNeeded, err := r.stillNeeds(ctx, id)
+	if isNeeded == nil {
+		return err
+	}
+	// No receipt may outlast its objects, since a backup can bring the crawl back.
+	if err := r.replica.deleteAll(ctx, slices.DeleteFunc(receipts, isNeeded)); err != nil {
+		return err
+	}
+	if err := store.DeleteListed(ctx, r.replica, archive.Folder(id), slices.DeleteFunc(objects, isNeeded), r.replica.deleteAll); err != nil {
+		return err
+	}
+	return r.eraseVersions(ctx, id, isNeeded)
+}
+
+// stillNeeds returns a test for the objects that a crawl has now, once no restore can undo what it has lost. It returns nil if damage hides some.
+func (r *replicator) stillNeeds(ctx context.Context, id string) (func(name string) bool, error) {
 	var needed map[string]bool
 	c, err := r.catalog.Needed(ctx, "", id)
 	if err == nil {
 		needed, err = r.namesOf(ctx, c, func(item) bool { return true })
 	}
 	if pack.IsDamage(err) { // It all goes with the crawl.
-		return nil
+		return nil, nil
 	} else if err == nil || errors.Is(err, ledger.ErrNoCrawl) {
 		err = r.Term.AwaitBackup(ctx)
 	}
-	isNeeded := func(name string) bool { return needed[name] }
-	if err == nil { // No receipt may outlast its objects, since a backup can bring the crawl back.
-		err = r.replica.deleteAll(ctx, slices.DeleteFunc(receipts, isNeeded))
-	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return store.DeleteListed(ctx, r.replica, archive.Folder(id), slices.DeleteFunc(objects, isNeeded), r.replica.deleteAll)
+	return func(name string) bool { return needed[name] }, nil
 }
 
 // leaveOwed lets the filling pass a crawl. The lag shows that before the filling can end.

@@ -56,11 +56,12 @@ type doubt struct {
 	suspects     archive.Object // the pieces that it has not found sound, for whatever reason
 	absent, long bool
 	withheld     bool  // it cannot be read for now, as in cold storage, and is listed with its size
+	size         int64 // that it is listed with, if it is withheld
 	unknown      error // why it is not known whether a withheld object is listed
 }
 
-// scan reads an object with one request.
-func (s *side) scan(ctx context.Context, o archive.Object, pace func(bytes int64)) (d doubt) {
+// scan reads an object with one request. It copies what it reads to whole.
+func (s *side) scan(ctx context.Context, o archive.Object, pace func(bytes int64), whole io.Writer) (d doubt) {
 	pace(requestBytes)
 	at, length := o[0].Offset, o.End()-o[0].Offset
 	if o[len(o)-1].Last {
@@ -70,14 +71,14 @@ func (s *side) scan(ctx context.Context, o archive.Object, pace func(bytes int64
 	if store.IsWithheld(err) {
 		size, err := store.ListedSize(ctx, s, o.Name())
 		if err == nil && (size == o.End() || size > o.End() && length >= 0) {
-			return doubt{withheld: true}
+			return doubt{withheld: true, size: size}
 		}
 		return doubt{suspects: o, absent: errors.Is(err, store.ErrNotFound), unknown: unlessAbsent(err)}
 	} else if err != nil {
 		return doubt{suspects: o, absent: errors.Is(err, store.ErrNotFound)}
 	}
 	defer body.Close()
-	r, sum := bufio.NewReaderSize(body, int(min(o.End()-at, 256<<10))), crc32.New(crc32.MakeTable(crc32.Castagnoli))
+	r, sum := bufio.NewReaderSize(io.TeeReader(body, whole), int(min(o.End()-at, 256<<10))), crc32.New(crc32.MakeTable(crc32.Castagnoli))
 	for i, p := range o {
 		pace(p.Length)
 		sum.Reset()
@@ -163,6 +164,9 @@ func (s *side) size(ctx context.Context, o archive.Object) (int64, error) {
 	body, err := s.Get(ctx, o.Name(), o.End()-1, -1)
 	if isLacking(err) {
 		return o.End(), nil
+	} else if store.IsWithheld(err) {
+		size, err := store.ListedSize(ctx, s, o.Name())
+		return max(size, o.End()), err
 	} else if err != nil {
 		return 0, err
 	}

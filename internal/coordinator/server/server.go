@@ -90,7 +90,7 @@ func New(cfg Config) *Server {
 
 	s := new(Server)
 	s.Admin = admin.New(admin.Config{
-		Ledger: cfg.Ledger, Network: cfg.Network, Dialer: cfg.Dialer, Observer: cfg.Observer, Names: cfg.Names,
+		Ledger: cfg.Ledger, Store: cfg.Store, Network: cfg.Network, Dialer: cfg.Dialer, Observer: cfg.Observer, Names: cfg.Names,
 		Public: cfg.Public, ReplayURL: cfg.ReplayURL, Problems: problems,
 		AwaitCrawls: func(ctx context.Context, tenant string) error { return s.Crawls.AwaitTenant(ctx, tenant) },
 	})

@@ -35,6 +35,7 @@ type vault struct {
 	period           time.Duration
 	replica, checked *storetest.Store // the second is fixity's view of the store
 	stop             func()
+	bucket           *bucket // unless nil, fixity sees the replica through it
 }
 
 func simulateVault(t *testing.T, test func(*vault)) {
@@ -50,6 +51,9 @@ func (v *vault) lead() {
 	cfg := fixity.Config{Ledger: v.leaders, Store: v.checked, CheckStore: func(context.Context) error { return nil }, Log: slog.New(slog.DiscardHandler)}
 	if cfg.Period = v.period; v.replica != nil {
 		cfg.Replica, cfg.Cluster = &fixity.Replica{Store: v.replica, Name: "replica"}, func() (string, error) { return "cluster", nil }
+	}
+	if v.bucket != nil {
+		cfg.Replica.Store = v.bucket
 	}
 	options := cfg.Options
 	v.findReplica = func(ctx context.Context) (store.Store, error) { return options.ReplicaInUse(ctx, v.leaders, v.store) }

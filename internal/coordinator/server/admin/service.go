@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/public"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
@@ -18,6 +19,7 @@ type Config struct {
 	Ledger   *ledger.Ledger
 	Network  rpc.Network   // to the workers
 	Dialer   *fetch.Dialer // to webhooks
+	Store    store.Store
 	Observer *monitor.Observer
 	Names    map[string]string // of the coordinators, by their address for other nodes
 
@@ -43,6 +45,7 @@ func New(cfg Config) *Service { return &Service{cfg} }
 func (s *Service) AddRoutes(r *httpapi.Router) {
 	s.addClusterRoutes(r)
 	s.addHostRoutes(r)
+	s.addReplicaRoutes(r)
 	s.addTenantRoutes(r)
 	s.addTokenRoutes(r)
 	s.addWebhookRoutes(r)
