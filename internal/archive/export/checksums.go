@@ -25,7 +25,7 @@ func (e *Exporter) Checksums(ctx context.Context, tenant, file string, open func
 	name := file + ".checksums"
 	sums, err := e.knownChecksums(ctx, name)
 	if sums == nil && err == nil {
-		err = e.hashing.do(ctx, tenant, func() (err error) {
+		err = e.hashing.Do(ctx, tenant, func() (err error) {
 			// A file that is begun is finished, or a client with little patience would never get its list.
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), hashTimeout)
 			defer cancel()

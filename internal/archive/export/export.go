@@ -28,6 +28,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/leftout"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/sys/fair"
 	"github.com/harborlight/fairshare/internal/sys/lru"
 )
 
@@ -101,8 +102,8 @@ type Exporter struct {
 	views    *views
 	layouts  *lru.Cache
 	pacer    *pacer
-	building *fairLimit
-	hashing  *fairLimit // of whole files
+	building *fair.Limit
+	hashing  *fair.Limit // of whole files
 	sizes    sizes
 	release  uint32 // a digest of the program, since another may render or compress otherwise
 
@@ -128,9 +129,9 @@ func New(s store.Store) *Exporter {
 	program, _ := debug.ReadBuildInfo()
 	return &Exporter{
 		store: s, index: archive.NewIndex(s, indexCacheBytes), views: newViews(indexCacheBytes), layouts: lru.New(layoutCacheBytes),
-		pacer: newPacer(runtime.GOMAXPROCS(0)), building: newFairLimit(3, 12).withFirsts(), release: crc32.ChecksumIEEE(fmt.Append(nil, program)),
+		pacer: newPacer(runtime.GOMAXPROCS(0)), building: fair.NewLimit(3, 12).WithFirsts(), release: crc32.ChecksumIEEE(fmt.Append(nil, program)),
 		sizes:   sizes{chunkBytes: 256 << 10, keptBytes: 4 << 20, mainPages: 10_000, largeURLs: 100_000, largeBytes: 256 << 20, reviewPages: 20_000, reviewBytes: 16 << 20},
-		hashing: newFairLimit(4, 12).withFirsts(), builds: map[layoutKey]*build{}, byTenant: map[string]int{},
+		hashing: fair.NewLimit(4, 12).WithFirsts(), builds: map[layoutKey]*build{}, byTenant: map[string]int{},
 	}
 }
 
@@ -266,7 +267,7 @@ func (e *Exporter) run(key layoutKey, b *build, j job, layOut func(job) ([]piece
 		}
 		close(b.done)
 	}()
-	b.err = e.building.do(j.ctx, j.crawl.Tenant, func() (err error) {
+	b.err = e.building.Do(j.ctx, j.crawl.Tenant, func() (err error) {
 		b.pieces, err = layOut(j)
 		return err
 	})

@@ -5,6 +5,7 @@ package searching
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"reflect"
 
@@ -59,7 +60,7 @@ func (s *Service) listChanges(ctx context.Context, caller httpapi.Caller, in *ch
 
 func (s *Service) changes(ctx context.Context, caller httpapi.Caller, c ledger.Collection, request search.ChangeRequest) (api.ChangeList, error) {
 	unended := s.unended([]ledger.Collection{c})
-	found, err := charged(s, caller.Tenant, httpapi.Searches, func(pay words.Payer) (search.Changes, error) {
+	found, err := compared(ctx, s, caller.Tenant, httpapi.Searches, func(pay words.Payer) (search.Changes, error) {
 		return s.engine.Changes(ctx, s.signedIn(ctx, c), request, pay)
 	})
 	if err != nil {
@@ -71,6 +72,23 @@ func (s *Service) changes(ctx context.Context, caller httpapi.Caller, c ledger.C
 	}
 	list.UnindexedCrawls, list.IndexingStopped = countUnindexed(unended, found.Unindexed), s.whyStopped(found.Unindexed)
 	return list, nil
+}
+
+// compared is charged for work that compares pages. That first waits for its turn among all tenants.
+func compared[T any](ctx context.Context, s *Service, tenant string, kind httpapi.CallKind, work func(words.Payer) (T, error)) (result T, _ error) {
+	limit, began := s.comparing, false
+	if kind == httpapi.Counts {
+		limit = s.counting
+	}
+	err := limit.Do(ctx, tenant, func() (err error) {
+		began = true
+		result, err = charged(s, tenant, kind, work)
+		return err
+	})
+	if !began {
+		err = fmt.Errorf("%w: this coordinator is comparing too many pages at once", httpapi.ErrUnavailable)
+	}
+	return result, err
 }
 
 func (s *Service) homeIn(caller httpapi.Caller, in ledger.Collection) public.Home {
@@ -87,7 +105,7 @@ func (s *Service) diff(ctx context.Context, caller httpapi.Caller, in *diffInput
 	if err != nil {
 		return nil, err
 	}
-	d, err := charged(s, caller.Tenant, httpapi.Searches, func(pay words.Payer) (search.Diff, error) {
+	d, err := compared(ctx, s, caller.Tenant, httpapi.Searches, func(pay words.Payer) (search.Diff, error) {
 		return s.engine.Diff(ctx, s.signedIn(ctx, c), search.DiffParams(in.DiffQuery), pay)
 	})
 	if errors.Is(err, search.ErrNoText) {

@@ -122,7 +122,7 @@ func (s *Service) countSome(ctx context.Context, c *count) error {
 		}
 		return nil
 	}
-	found, err := charged(s, c.Tenant, httpapi.Counts, func(pay words.Payer) (search.Changes, error) { return s.engine.Changes(ctx, in, request, pay) })
+	found, err := compared(ctx, s, c.Tenant, httpapi.Counts, func(pay words.Payer) (search.Changes, error) { return s.engine.Changes(ctx, in, request, pay) })
 	if err == nil {
 		c.pages, c.cursor = c.pages+int64(len(found.Changes)), found.Next
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/harborlight/fairshare/internal/search"
 	"github.com/harborlight/fairshare/internal/search/segment"
 	"github.com/harborlight/fairshare/internal/search/words"
+	"github.com/harborlight/fairshare/internal/sys/fair"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -46,11 +47,13 @@ type Service struct {
 	cfg    Config
 	engine search.Engine
 	blocks public.Blocks
+	// Comparing large pages can take 100 MB, so only a few calls do that at once. Counting for webhooks has places of its own, and so keeps no user waiting.
+	comparing, counting *fair.Limit
 }
 
 // New returns a Service.
 func New(cfg Config) *Service {
-	return &Service{cfg, search.NewEngine(cfg.Catalog.Store), public.NewBlocks(cfg.Ledger)}
+	return &Service{cfg, search.NewEngine(cfg.Catalog.Store), public.NewBlocks(cfg.Ledger), fair.NewLimit(2, 6), fair.NewLimit(1, 2)}
 }
 
 // AddRoutes has a router serve this package's part of the API.
