@@ -17,7 +17,7 @@ type Verification struct {
 	Restored       int64     `json:"restored"`
 	Replicated     int64     `json:"replicated" doc:"Those of which the replica now has a sound copy."`
 	Cold           int64     `json:"cold,omitzero" doc:"Those that the store lists with the right size, but does not give out, as in cold storage. Their bytes were not checked."`
-	ColdReplicated int64     `json:"cold_replicated,omitzero" doc:"Those of which the replica has such a copy."`
+	ColdReplicated int64     `json:"cold_replicated,omitzero" doc:"Those of which the replica has such a copy. Where the bucket tells its checksum, that was compared too."`
 }
 
 // LockedCopies is a part of the list of what a replica with Object Lock keeps of deleted crawls.
