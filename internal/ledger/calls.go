@@ -43,6 +43,8 @@ type Request struct {
 	OnlyIfRefused bool
 	// HungUp, unless it is nil, reports whether the client has gone. It may have made a newer change since.
 	HungUp func() bool
+	// Deed, unless it is nil, becomes a row of the audit trail with the call's change. See rules.NewDeed.
+	Deed *wire.AuditRow
 
 	readsOnly bool // see ReadOnly
 }
@@ -52,6 +54,7 @@ type Request struct {
 type Call struct {
 	asked       Request
 	request, id string
+	deed        *rules.Deed // nil if it leaves no row
 
 	mu       sync.Mutex
 	terms    []func(*rules.State, *rules.Tx) error
@@ -59,6 +62,7 @@ type Call struct {
 	restsOn  int64  // the revision that has all its changes, if it has only repeated earlier ones
 	repeated bool   // another call has used its Key
 	owner    string // see OnCrawlOf
+	prepares int    // see Prepare
 }
 
 // OwnWork takes the place of a Call for what the cluster changes by itself. It is nil.
@@ -66,7 +70,7 @@ var OwnWork *Call
 
 // NewCall begins a call.
 func NewCall(r Request) *Call {
-	return &Call{asked: r, request: requestDigest("call/"+r.Tenant, r.Key), id: newID()}
+	return &Call{asked: r, request: requestDigest("call/"+r.Tenant, r.Key), id: newID(), deed: rules.NewDeed(r.Deed)}
 }
 
 // Tidying returns a call for tidying up after another, which must work whatever has become of that one's caller.
@@ -83,7 +87,23 @@ func (c *Call) WithoutKey() *Call {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return NewCall(Request{Tenant: c.asked.Tenant, Token: c.asked.Token, HungUp: c.asked.HungUp, readsOnly: c.asked.readsOnly})
+	step := NewCall(Request{Tenant: c.asked.Tenant, Token: c.asked.Token, HungUp: c.asked.HungUp, readsOnly: c.asked.readsOnly})
+	step.deed = c.deed
+	return step
+}
+
+// Prepare says that until done is called, the call's transactions only make ready for its change, as by storing its seeds.
+// They leave no row in the audit trail, since the change may yet be refused.
+func (c *Call) Prepare() (done func()) {
+	add := func(n int) {
+		if c != nil {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.prepares += n
+		}
+	}
+	add(+1)
+	return func() { add(-1) }
 }
 
 // GoOnUnattended lets a call go on although its client has gone. It is for the last step of an upload, which undoes nothing.
@@ -184,8 +204,14 @@ func decideFor(ctx context.Context, c *Call, s *rules.State, t *rules.Tx, decide
 	if c.asked.OnlyIfRefused {
 		id = ""
 	}
+	owner, deed := cmp.Or(c.owner, c.asked.Tenant), c.deed
+	if c.prepares > 0 {
+		deed = nil
+	}
 	revision := t.Repeats(func() {
-		c.repeated, err = s.Requests.Once(t, c.request, c.asked.Tenant, id, func() error { return s.AsUsersChange(t, cmp.Or(c.owner, c.asked.Tenant), decide) })
+		c.repeated, err = s.Requests.Once(t, c.request, c.asked.Tenant, id, func() error {
+			return s.AsUsersChange(t, owner, func() error { return s.Audited(t, deed, owner, decide) })
+		})
 	})
 	if revision == 0 {
 		revision = math.MaxInt64

@@ -15,6 +15,7 @@ type SeedLists struct{ ledger *Ledger }
 // Begin returns the id under which a tenant's new list may be stored until a time.
 func (lists SeedLists) Begin(ctx context.Context, call *Call, tenant string, until time.Time) (string, error) {
 	id := newID()
+	defer call.Prepare()()
 	return id, lists.ledger.Update(ctx, call, func(s *rules.State, t *rules.Tx) error { return s.SeedLists.Begin(t, id, tenant, until) })
 }
 

@@ -1,6 +1,7 @@
 package lint
 
 import (
+	"bytes"
 	"io/fs"
 	"os"
 	"regexp"
@@ -21,6 +22,9 @@ func TestNoHandlerMakesAChangeWithoutItsCall(t *testing.T) {
 		source, err := fs.ReadFile(server, name)
 		if found := unchecked.Find(source); found != nil {
 			t.Errorf("%s has %q: use the handler's Caller, its ActingFor, or httpapi.ReaderOf", name, found)
+		}
+		if bytes.Contains(source, []byte("ledger.NewCall(")) && !bytes.Contains(source, []byte("Deed")) {
+			t.Errorf("%s makes a Call of its own: give its Request a Deed, or its change leaves no row in the audit trail", name)
 		}
 		return err
 	})

@@ -146,6 +146,8 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 		LastRequest:   p.hosts.lastRequest(now),
 		SeedsRead:     c.frontier.SeedsRead,
 		RanMs:         p.budget.limits.commit(now).Milliseconds(),
+		SlotUs:        p.counts.SlotUs,
+		BrowserUs:     p.counts.BrowserUs,
 		FrontierBytes: c.frontier.StoredBytes,
 	}
 	if failpoint.On("links-at-the-end") && p.frontier.Stats().Exhausted {

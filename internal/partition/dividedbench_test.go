@@ -103,7 +103,7 @@ func (d *dividedBench) split(b *partBench) {
 	}
 	all := b.head.Buckets
 	at = proto.CloneOf(at)
-	at.Saved, at.Failed, at.Discovered, at.LinkedFiles, at.Tiles = 0, 0, 0, 0, 0
+	at.Saved, at.Failed, at.Discovered, at.LinkedFiles, at.Tiles, at.SlotUs, at.BrowserUs = 0, 0, 0, 0, 0, 0, 0
 	at.Skips, at.Warnings, at.Unfinished, at.Outside, at.LeftOut, at.Shallower = nil, nil, nil, nil, nil, nil
 	b.head.Buckets = &wire.Buckets{First: all.First, End: (all.First + all.End) / 2}
 	d.open(d.addPart(&wire.Head{

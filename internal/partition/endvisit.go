@@ -47,6 +47,7 @@ func (p *lender) endVisit(now time.Time, l *loan, end *wire.VisitEnd) {
 	}
 	delete(l.visits, v.id)
 	delete(p.queue.turns, v.turn)
+	p.counts.SlotUs += end.SlotUs
 	for _, saved := range end.InDoubt {
 		if !*p.closed {
 			p.tally.addOwnRecord(recordOfDoubt(capture.Provenance{Entry: EntryOf(saved), Lease: p.lease, SignedIn: p.terms.SignedIn}, now))

@@ -41,6 +41,7 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 	p.tally.countSkips(position.GetSkips())
 	p.counts.Warnings, p.counts.Outside = cloneEach(position.GetWarnings()), cloneEach(position.GetOutside())
 	p.counts.LeftOut, p.intake.files.settled = cloneEach(position.GetLeftOut()), position.GetLinkedFiles()
+	p.counts.SlotUs, p.counts.BrowserUs = position.GetSlotUs(), position.GetBrowserUs()
 	p.intake.tiles = tileCount(position.GetTiles())
 	p.counts.NoSeedSaved = position.GetNoSeedSaved() || position.GetSaved() == 0
 	stored, err := pack.ReadLog(ctx, cfg.Store, position)

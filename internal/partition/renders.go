@@ -25,6 +25,7 @@ func (p *Partition) Rendered(now time.Time, job *wire.RenderJob, reply *wire.Ren
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !p.departure.closed {
+		p.counts.BrowserUs += reply.GetBrowserUs()
 		p.results.noteNeeds(reply.GetNeeds())
 		p.results.backlog.notes.skip(reply.GetSkipped())
 		if n := reply.GetSkips()[string(crawl.SkipInCollection)]; n > 0 && reply.Missing == 0 { // A load's last reply has them all.

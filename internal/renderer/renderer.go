@@ -190,6 +190,7 @@ func (r *Renderer) Render(call grpc.BidiStreamingServer[wire.RenderJob, wire.Ren
 		return err
 	}
 	defer t.end()
+	call = &timedCall{BidiStreamingServer: call, turn: t}
 	reply := &wire.RenderReply{}
 	if job.Page == nil {
 		err = r.control(t.ctx, job)
@@ -200,6 +201,19 @@ func (r *Renderer) Render(call grpc.BidiStreamingServer[wire.RenderJob, wire.Ren
 		return cmp.Or(context.Cause(t.ctx), err)
 	}
 	return call.Send(reply)
+}
+
+// A timedCall has each reply say how much of the browsers' time the page has had since the last.
+type timedCall struct {
+	grpc.BidiStreamingServer[wire.RenderJob, wire.RenderReply]
+	turn *turn
+	told time.Duration
+}
+
+func (c *timedCall) Send(reply *wire.RenderReply) error {
+	used := c.turn.used()
+	reply.BrowserUs, c.told = (used - c.told).Microseconds(), used
+	return c.BidiStreamingServer.Send(reply)
 }
 
 // load runs a page in an idle browser. The caller has a turn.

@@ -136,6 +136,16 @@ func (t *turn) end() {
 	ts.grant()
 }
 
+// used returns for how long the turn has run so far.
+func (t *turn) used() time.Duration {
+	t.turns.mu.Lock()
+	defer t.turns.mu.Unlock()
+	if t.began.IsZero() {
+		return t.worked
+	}
+	return t.worked + time.Since(t.began)
+}
+
 // settle takes a turn that is running or queued off the browsers, and charges what it has used. It needs ts.mu.
 func (t *turn) settle() {
 	ts := t.turns

@@ -68,19 +68,27 @@ func (a place) String() string {
 
 var ago = regexp.MustCompile(`^(\d{1,4})([smhdw])$`)
 
+// Since reads the parameter since, which is a time or an age, as Unix milliseconds. An empty one is before all times. It fails with a *ParamError.
+func Since(text string, now time.Time) (int64, error) {
+	if parts := ago.FindStringSubmatch(text); parts != nil {
+		n, _ := strconv.ParseInt(parts[1], 10, 64)
+		return now.UnixMilli() - n*1000*map[string]int64{"s": 1, "m": 60, "h": 3600, "d": 86400, "w": 7 * 86400}[parts[2]], nil
+	} else if instant, err := time.Parse(time.RFC3339, text); err == nil {
+		return instant.UnixMilli(), nil
+	} else if from, _, err := periodOf(text); err == nil {
+		return from, nil
+	}
+	return 0, &ParamError{"since", "not a time such as 2027-01-31 or 2027-01-31T12:00:00Z, nor an age such as 36h or 7d"}
+}
+
 // Request fails with a *ParamError.
 func (p ChangeParams) Request(now time.Time) (r ChangeRequest, err error) {
 	r = ChangeRequest{kinds: []string{added, changed, gone, back}, crawl: p.Crawl, limit: p.Limit, after: place{millis: math.MaxInt64}}
 	if r.site, err = keysOf(p.Site); err != nil {
 		return r, &ParamError{"site", notASite}
 	}
-	if parts := ago.FindStringSubmatch(p.Since); parts != nil {
-		n, _ := strconv.ParseInt(parts[1], 10, 64)
-		r.since = now.UnixMilli() - n*1000*map[string]int64{"s": 1, "m": 60, "h": 3600, "d": 86400, "w": 7 * 86400}[parts[2]]
-	} else if instant, err := time.Parse(time.RFC3339, p.Since); err == nil {
-		r.since = instant.UnixMilli()
-	} else if r.since, _, err = periodOf(p.Since); err != nil {
-		return r, &ParamError{"since", "not a time such as 2027-01-31 or 2027-01-31T12:00:00Z, nor an age such as 36h or 7d"}
+	if r.since, err = Since(p.Since, now); err != nil {
+		return r, err
 	}
 	if p.Kind != "" {
 		kinds := strings.Split(p.Kind, ",")

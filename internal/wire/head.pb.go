@@ -216,6 +216,7 @@ type Head struct {
 	Buckets         *Buckets               `protobuf:"bytes,271,opt,name=buckets,proto3" json:"buckets,omitempty"`                                        // the partition is a part, and owns these. Its sealed_bytes are those that the root has confirmed
 	PartTokens      []int64                `protobuf:"varint,272,rep,packed,name=part_tokens,json=partTokens,proto3" json:"part_tokens,omitempty"`        // in a root, once the crawl has ended and its parts' heads are gone: their last, in order
 	Formers         []*FormerHolder        `protobuf:"bytes,273,rep,name=formers,proto3" json:"formers,omitempty"`                                        // of a part, oldest first: those whose records the root may have yet to adopt
+	Periods         []*Period              `protobuf:"bytes,358,rep,name=periods,proto3" json:"periods,omitempty"`                                        // oldest first. A part has none, and nor has a crawl that last committed before format 14
 	// Only format 6 wrote this. Each bootstrap drops it.
 	Witnessed     *Head `protobuf:"bytes,40,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -392,11 +393,148 @@ func (x *Head) GetFormers() []*FormerHolder {
 	return nil
 }
 
+func (x *Head) GetPeriods() []*Period {
+	if x != nil {
+		return x.Periods
+	}
+	return nil
+}
+
 func (x *Head) GetWitnessed() *Head {
 	if x != nil {
 		return x.Witnessed
 	}
 	return nil
+}
+
+// A Period is a run of a crawl's commits in one month and one collection. It lasts until the next begins.
+type Period struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Month         string                 `protobuf:"bytes,1,opt,name=month,proto3" json:"month,omitempty"` // as in UsageRow
+	Collection    string                 `protobuf:"bytes,2,opt,name=collection,proto3" json:"collection,omitempty"`
+	Before        *Work                  `protobuf:"bytes,3,opt,name=before,proto3" json:"before,omitempty"` // all that the crawl had done when it began
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Period) Reset() {
+	*x = Period{}
+	mi := &file_head_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Period) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Period) ProtoMessage() {}
+
+func (x *Period) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Period.ProtoReflect.Descriptor instead.
+func (*Period) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Period) GetMonth() string {
+	if x != nil {
+		return x.Month
+	}
+	return ""
+}
+
+func (x *Period) GetCollection() string {
+	if x != nil {
+		return x.Collection
+	}
+	return ""
+}
+
+func (x *Period) GetBefore() *Work {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
+// Work is the counts of a Position for which a tenant can be billed.
+type Work struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Saved         int64                  `protobuf:"varint,1,opt,name=saved,proto3" json:"saved,omitempty"`
+	ArchiveBytes  int64                  `protobuf:"varint,2,opt,name=archive_bytes,json=archiveBytes,proto3" json:"archive_bytes,omitempty"`
+	SlotUs        int64                  `protobuf:"varint,3,opt,name=slot_us,json=slotUs,proto3" json:"slot_us,omitempty"`
+	BrowserUs     int64                  `protobuf:"varint,4,opt,name=browser_us,json=browserUs,proto3" json:"browser_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Work) Reset() {
+	*x = Work{}
+	mi := &file_head_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Work) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Work) ProtoMessage() {}
+
+func (x *Work) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Work.ProtoReflect.Descriptor instead.
+func (*Work) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Work) GetSaved() int64 {
+	if x != nil {
+		return x.Saved
+	}
+	return 0
+}
+
+func (x *Work) GetArchiveBytes() int64 {
+	if x != nil {
+		return x.ArchiveBytes
+	}
+	return 0
+}
+
+func (x *Work) GetSlotUs() int64 {
+	if x != nil {
+		return x.SlotUs
+	}
+	return 0
+}
+
+func (x *Work) GetBrowserUs() int64 {
+	if x != nil {
+		return x.BrowserUs
+	}
+	return 0
 }
 
 // A FormerHolder has committed a part's archive up to a length.
@@ -410,7 +548,7 @@ type FormerHolder struct {
 
 func (x *FormerHolder) Reset() {
 	*x = FormerHolder{}
-	mi := &file_head_proto_msgTypes[2]
+	mi := &file_head_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +560,7 @@ func (x *FormerHolder) String() string {
 func (*FormerHolder) ProtoMessage() {}
 
 func (x *FormerHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[2]
+	mi := &file_head_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +573,7 @@ func (x *FormerHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerHolder.ProtoReflect.Descriptor instead.
 func (*FormerHolder) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{2}
+	return file_head_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FormerHolder) GetToken() int64 {
@@ -464,7 +602,7 @@ type Buckets struct {
 
 func (x *Buckets) Reset() {
 	*x = Buckets{}
-	mi := &file_head_proto_msgTypes[3]
+	mi := &file_head_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +614,7 @@ func (x *Buckets) String() string {
 func (*Buckets) ProtoMessage() {}
 
 func (x *Buckets) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[3]
+	mi := &file_head_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +627,7 @@ func (x *Buckets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Buckets.ProtoReflect.Descriptor instead.
 func (*Buckets) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{3}
+	return file_head_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Buckets) GetFirst() int32 {
@@ -525,7 +663,7 @@ type Conclusion struct {
 
 func (x *Conclusion) Reset() {
 	*x = Conclusion{}
-	mi := &file_head_proto_msgTypes[4]
+	mi := &file_head_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +675,7 @@ func (x *Conclusion) String() string {
 func (*Conclusion) ProtoMessage() {}
 
 func (x *Conclusion) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[4]
+	mi := &file_head_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +688,7 @@ func (x *Conclusion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conclusion.ProtoReflect.Descriptor instead.
 func (*Conclusion) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{4}
+	return file_head_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Conclusion) GetSkips() map[string]int64 {
@@ -580,7 +718,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_head_proto_msgTypes[5]
+	mi := &file_head_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +730,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[5]
+	mi := &file_head_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +743,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{5}
+	return file_head_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Gap) GetStart() int64 {
@@ -646,7 +784,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_head_proto_msgTypes[6]
+	mi := &file_head_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +796,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[6]
+	mi := &file_head_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +809,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{6}
+	return file_head_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Losses) GetPoints() int32 {
@@ -752,6 +890,8 @@ type Position struct {
 	LastRequest      *LastRequest     `protobuf:"bytes,65,opt,name=last_request,json=lastRequest,proto3" json:"last_request,omitempty"`                                               // for a delay that is too long for the gate to keep
 	SeedsRead        int64            `protobuf:"varint,40,opt,name=seeds_read,json=seedsRead,proto3" json:"seeds_read,omitempty"`                                                    // the number of the next seed that it will read from its lists
 	RanMs            int64            `protobuf:"varint,41,opt,name=ran_ms,json=ranMs,proto3" json:"ran_ms,omitempty"`                                                                // for how long it has had a holder, which counts against max_seconds
+	SlotUs           int64            `protobuf:"varint,358,opt,name=slot_us,json=slotUs,proto3" json:"slot_us,omitempty"`                                                            // for how long its requests have held slots, summed
+	BrowserUs        int64            `protobuf:"varint,359,opt,name=browser_us,json=browserUs,proto3" json:"browser_us,omitempty"`                                                   // likewise, its pages' turns at browsers
 	// What it keeps in the store beside its records, for its tenant's quota.
 	FrontierBytes int64             `protobuf:"varint,42,opt,name=frontier_bytes,json=frontierBytes,proto3" json:"frontier_bytes,omitempty"` // in objects of the frontier's own
 	EntryBytes    int64             `protobuf:"varint,43,opt,name=entry_bytes,json=entryBytes,proto3" json:"entry_bytes,omitempty"`          // of all records' entries, from which its index is made
@@ -775,7 +915,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_head_proto_msgTypes[7]
+	mi := &file_head_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +927,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[7]
+	mi := &file_head_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +940,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{7}
+	return file_head_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Position) GetSequence() int64 {
@@ -929,6 +1069,20 @@ func (x *Position) GetRanMs() int64 {
 	return 0
 }
 
+func (x *Position) GetSlotUs() int64 {
+	if x != nil {
+		return x.SlotUs
+	}
+	return 0
+}
+
+func (x *Position) GetBrowserUs() int64 {
+	if x != nil {
+		return x.BrowserUs
+	}
+	return 0
+}
+
 func (x *Position) GetFrontierBytes() int64 {
 	if x != nil {
 		return x.FrontierBytes
@@ -1049,7 +1203,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_head_proto_msgTypes[8]
+	mi := &file_head_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1215,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[8]
+	mi := &file_head_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1228,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{8}
+	return file_head_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Import) GetList() *Ref {
@@ -1179,7 +1333,7 @@ type ImportList struct {
 
 func (x *ImportList) Reset() {
 	*x = ImportList{}
-	mi := &file_head_proto_msgTypes[9]
+	mi := &file_head_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1345,7 @@ func (x *ImportList) String() string {
 func (*ImportList) ProtoMessage() {}
 
 func (x *ImportList) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[9]
+	mi := &file_head_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1358,7 @@ func (x *ImportList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportList.ProtoReflect.Descriptor instead.
 func (*ImportList) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{9}
+	return file_head_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ImportList) GetPages() []*Ref {
@@ -1244,7 +1398,7 @@ type ImportFile struct {
 
 func (x *ImportFile) Reset() {
 	*x = ImportFile{}
-	mi := &file_head_proto_msgTypes[10]
+	mi := &file_head_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1410,7 @@ func (x *ImportFile) String() string {
 func (*ImportFile) ProtoMessage() {}
 
 func (x *ImportFile) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[10]
+	mi := &file_head_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1423,7 @@ func (x *ImportFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportFile.ProtoReflect.Descriptor instead.
 func (*ImportFile) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{10}
+	return file_head_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ImportFile) GetNumber() int64 {
@@ -1388,7 +1542,7 @@ type ImportRange struct {
 
 func (x *ImportRange) Reset() {
 	*x = ImportRange{}
-	mi := &file_head_proto_msgTypes[11]
+	mi := &file_head_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1554,7 @@ func (x *ImportRange) String() string {
 func (*ImportRange) ProtoMessage() {}
 
 func (x *ImportRange) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[11]
+	mi := &file_head_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1567,7 @@ func (x *ImportRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRange.ProtoReflect.Descriptor instead.
 func (*ImportRange) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{11}
+	return file_head_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ImportRange) GetAfter() *ImportCursor {
@@ -1443,7 +1597,7 @@ type ImportCursor struct {
 
 func (x *ImportCursor) Reset() {
 	*x = ImportCursor{}
-	mi := &file_head_proto_msgTypes[12]
+	mi := &file_head_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1609,7 @@ func (x *ImportCursor) String() string {
 func (*ImportCursor) ProtoMessage() {}
 
 func (x *ImportCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[12]
+	mi := &file_head_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1622,7 @@ func (x *ImportCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportCursor.ProtoReflect.Descriptor instead.
 func (*ImportCursor) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{12}
+	return file_head_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ImportCursor) GetPart() int64 {
@@ -1513,7 +1667,7 @@ type Need struct {
 
 func (x *Need) Reset() {
 	*x = Need{}
-	mi := &file_head_proto_msgTypes[13]
+	mi := &file_head_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1679,7 @@ func (x *Need) String() string {
 func (*Need) ProtoMessage() {}
 
 func (x *Need) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[13]
+	mi := &file_head_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1692,7 @@ func (x *Need) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Need.ProtoReflect.Descriptor instead.
 func (*Need) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{13}
+	return file_head_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Need) GetCrawl() string {
@@ -1587,7 +1741,7 @@ type LastRequest struct {
 
 func (x *LastRequest) Reset() {
 	*x = LastRequest{}
-	mi := &file_head_proto_msgTypes[14]
+	mi := &file_head_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1753,7 @@ func (x *LastRequest) String() string {
 func (*LastRequest) ProtoMessage() {}
 
 func (x *LastRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[14]
+	mi := &file_head_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1766,7 @@ func (x *LastRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastRequest.ProtoReflect.Descriptor instead.
 func (*LastRequest) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{14}
+	return file_head_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LastRequest) GetEndedUnixMs() int64 {
@@ -1639,7 +1793,7 @@ type Added struct {
 
 func (x *Added) Reset() {
 	*x = Added{}
-	mi := &file_head_proto_msgTypes[15]
+	mi := &file_head_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1805,7 @@ func (x *Added) String() string {
 func (*Added) ProtoMessage() {}
 
 func (x *Added) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[15]
+	mi := &file_head_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1818,7 @@ func (x *Added) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Added.ProtoReflect.Descriptor instead.
 func (*Added) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{15}
+	return file_head_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Added) GetObjects() []string {
@@ -1686,7 +1840,7 @@ type OutsideHost struct {
 
 func (x *OutsideHost) Reset() {
 	*x = OutsideHost{}
-	mi := &file_head_proto_msgTypes[16]
+	mi := &file_head_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1852,7 @@ func (x *OutsideHost) String() string {
 func (*OutsideHost) ProtoMessage() {}
 
 func (x *OutsideHost) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[16]
+	mi := &file_head_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1865,7 @@ func (x *OutsideHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutsideHost.ProtoReflect.Descriptor instead.
 func (*OutsideHost) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{16}
+	return file_head_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OutsideHost) GetOrigin() string {
@@ -1748,7 +1902,7 @@ type LeftOut struct {
 
 func (x *LeftOut) Reset() {
 	*x = LeftOut{}
-	mi := &file_head_proto_msgTypes[17]
+	mi := &file_head_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1914,7 @@ func (x *LeftOut) String() string {
 func (*LeftOut) ProtoMessage() {}
 
 func (x *LeftOut) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[17]
+	mi := &file_head_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +1927,7 @@ func (x *LeftOut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeftOut.ProtoReflect.Descriptor instead.
 func (*LeftOut) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{17}
+	return file_head_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LeftOut) GetHost() string {
@@ -1817,7 +1971,7 @@ type SeedListRef struct {
 
 func (x *SeedListRef) Reset() {
 	*x = SeedListRef{}
-	mi := &file_head_proto_msgTypes[18]
+	mi := &file_head_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +1983,7 @@ func (x *SeedListRef) String() string {
 func (*SeedListRef) ProtoMessage() {}
 
 func (x *SeedListRef) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[18]
+	mi := &file_head_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +1996,7 @@ func (x *SeedListRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedListRef.ProtoReflect.Descriptor instead.
 func (*SeedListRef) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{18}
+	return file_head_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SeedListRef) GetId() string {
@@ -1886,7 +2040,7 @@ type Warning struct {
 
 func (x *Warning) Reset() {
 	*x = Warning{}
-	mi := &file_head_proto_msgTypes[19]
+	mi := &file_head_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +2052,7 @@ func (x *Warning) String() string {
 func (*Warning) ProtoMessage() {}
 
 func (x *Warning) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[19]
+	mi := &file_head_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +2065,7 @@ func (x *Warning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Warning.ProtoReflect.Descriptor instead.
 func (*Warning) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{19}
+	return file_head_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Warning) GetCode() string {
@@ -1953,7 +2107,7 @@ type Log struct {
 
 func (x *Log) Reset() {
 	*x = Log{}
-	mi := &file_head_proto_msgTypes[20]
+	mi := &file_head_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2119,7 @@ func (x *Log) String() string {
 func (*Log) ProtoMessage() {}
 
 func (x *Log) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[20]
+	mi := &file_head_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2132,7 @@ func (x *Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Log.ProtoReflect.Descriptor instead.
 func (*Log) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{20}
+	return file_head_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Log) GetEntries() []*LogEntry {
@@ -2020,7 +2174,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_head_proto_msgTypes[21]
+	mi := &file_head_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2186,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[21]
+	mi := &file_head_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2199,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{21}
+	return file_head_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LogEntry) GetSequence() int64 {
@@ -2210,7 +2364,7 @@ type AdoptedPart struct {
 
 func (x *AdoptedPart) Reset() {
 	*x = AdoptedPart{}
-	mi := &file_head_proto_msgTypes[22]
+	mi := &file_head_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2376,7 @@ func (x *AdoptedPart) String() string {
 func (*AdoptedPart) ProtoMessage() {}
 
 func (x *AdoptedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[22]
+	mi := &file_head_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2389,7 @@ func (x *AdoptedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptedPart.ProtoReflect.Descriptor instead.
 func (*AdoptedPart) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{22}
+	return file_head_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AdoptedPart) GetNumber() int32 {
@@ -2301,7 +2455,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_head_proto_msgTypes[23]
+	mi := &file_head_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2467,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[23]
+	mi := &file_head_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2480,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{23}
+	return file_head_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Sweep) GetFrom() int64 {
@@ -2409,7 +2563,7 @@ type HeldLinks struct {
 
 func (x *HeldLinks) Reset() {
 	*x = HeldLinks{}
-	mi := &file_head_proto_msgTypes[24]
+	mi := &file_head_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2421,7 +2575,7 @@ func (x *HeldLinks) String() string {
 func (*HeldLinks) ProtoMessage() {}
 
 func (x *HeldLinks) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[24]
+	mi := &file_head_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2434,7 +2588,7 @@ func (x *HeldLinks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldLinks.ProtoReflect.Descriptor instead.
 func (*HeldLinks) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{24}
+	return file_head_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HeldLinks) GetPages() []*HeldPage {
@@ -2458,7 +2612,7 @@ type HeldPage struct {
 
 func (x *HeldPage) Reset() {
 	*x = HeldPage{}
-	mi := &file_head_proto_msgTypes[25]
+	mi := &file_head_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +2624,7 @@ func (x *HeldPage) String() string {
 func (*HeldPage) ProtoMessage() {}
 
 func (x *HeldPage) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[25]
+	mi := &file_head_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +2637,7 @@ func (x *HeldPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldPage.ProtoReflect.Descriptor instead.
 func (*HeldPage) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{25}
+	return file_head_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *HeldPage) GetUrl() string {
@@ -2545,7 +2699,7 @@ type Renders struct {
 
 func (x *Renders) Reset() {
 	*x = Renders{}
-	mi := &file_head_proto_msgTypes[26]
+	mi := &file_head_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2557,7 +2711,7 @@ func (x *Renders) String() string {
 func (*Renders) ProtoMessage() {}
 
 func (x *Renders) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[26]
+	mi := &file_head_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2570,7 +2724,7 @@ func (x *Renders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renders.ProtoReflect.Descriptor instead.
 func (*Renders) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{26}
+	return file_head_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Renders) GetPages() []*RenderPage {
@@ -2643,7 +2797,7 @@ type RenderClass struct {
 
 func (x *RenderClass) Reset() {
 	*x = RenderClass{}
-	mi := &file_head_proto_msgTypes[27]
+	mi := &file_head_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2655,7 +2809,7 @@ func (x *RenderClass) String() string {
 func (*RenderClass) ProtoMessage() {}
 
 func (x *RenderClass) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[27]
+	mi := &file_head_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2668,7 +2822,7 @@ func (x *RenderClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenderClass.ProtoReflect.Descriptor instead.
 func (*RenderClass) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{27}
+	return file_head_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RenderClass) GetKey() uint64 {
@@ -2717,7 +2871,7 @@ type SpilledPages struct {
 
 func (x *SpilledPages) Reset() {
 	*x = SpilledPages{}
-	mi := &file_head_proto_msgTypes[28]
+	mi := &file_head_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2729,7 +2883,7 @@ func (x *SpilledPages) String() string {
 func (*SpilledPages) ProtoMessage() {}
 
 func (x *SpilledPages) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[28]
+	mi := &file_head_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2742,7 +2896,7 @@ func (x *SpilledPages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpilledPages.ProtoReflect.Descriptor instead.
 func (*SpilledPages) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{28}
+	return file_head_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SpilledPages) GetRef() *Ref {
@@ -2790,7 +2944,7 @@ type RenderPage struct {
 
 func (x *RenderPage) Reset() {
 	*x = RenderPage{}
-	mi := &file_head_proto_msgTypes[29]
+	mi := &file_head_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2802,7 +2956,7 @@ func (x *RenderPage) String() string {
 func (*RenderPage) ProtoMessage() {}
 
 func (x *RenderPage) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[29]
+	mi := &file_head_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2815,7 +2969,7 @@ func (x *RenderPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenderPage.ProtoReflect.Descriptor instead.
 func (*RenderPage) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{29}
+	return file_head_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RenderPage) GetUrl() string {
@@ -2979,7 +3133,7 @@ type Redirects struct {
 
 func (x *Redirects) Reset() {
 	*x = Redirects{}
-	mi := &file_head_proto_msgTypes[30]
+	mi := &file_head_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2991,7 +3145,7 @@ func (x *Redirects) String() string {
 func (*Redirects) ProtoMessage() {}
 
 func (x *Redirects) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[30]
+	mi := &file_head_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3004,7 +3158,7 @@ func (x *Redirects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirects.ProtoReflect.Descriptor instead.
 func (*Redirects) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{30}
+	return file_head_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Redirects) GetAwaited() []uint64 {
@@ -3055,7 +3209,7 @@ type SiteCookies struct {
 
 func (x *SiteCookies) Reset() {
 	*x = SiteCookies{}
-	mi := &file_head_proto_msgTypes[31]
+	mi := &file_head_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3067,7 +3221,7 @@ func (x *SiteCookies) String() string {
 func (*SiteCookies) ProtoMessage() {}
 
 func (x *SiteCookies) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[31]
+	mi := &file_head_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3080,7 +3234,7 @@ func (x *SiteCookies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteCookies.ProtoReflect.Descriptor instead.
 func (*SiteCookies) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{31}
+	return file_head_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SiteCookies) GetSite() string {
@@ -3129,7 +3283,7 @@ type Cookie struct {
 
 func (x *Cookie) Reset() {
 	*x = Cookie{}
-	mi := &file_head_proto_msgTypes[32]
+	mi := &file_head_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3141,7 +3295,7 @@ func (x *Cookie) String() string {
 func (*Cookie) ProtoMessage() {}
 
 func (x *Cookie) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[32]
+	mi := &file_head_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3154,7 +3308,7 @@ func (x *Cookie) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cookie.ProtoReflect.Descriptor instead.
 func (*Cookie) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{32}
+	return file_head_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Cookie) GetName() string {
@@ -3233,7 +3387,7 @@ type HostHistory struct {
 
 func (x *HostHistory) Reset() {
 	*x = HostHistory{}
-	mi := &file_head_proto_msgTypes[33]
+	mi := &file_head_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3245,7 +3399,7 @@ func (x *HostHistory) String() string {
 func (*HostHistory) ProtoMessage() {}
 
 func (x *HostHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[33]
+	mi := &file_head_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3258,7 +3412,7 @@ func (x *HostHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostHistory.ProtoReflect.Descriptor instead.
 func (*HostHistory) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{33}
+	return file_head_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *HostHistory) GetAnswered() []uint64 {
@@ -3302,7 +3456,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_head_proto_msgTypes[34]
+	mi := &file_head_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3314,7 +3468,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[34]
+	mi := &file_head_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3327,7 +3481,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{34}
+	return file_head_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Control) GetUrl() string {
@@ -3377,7 +3531,7 @@ type Tries struct {
 
 func (x *Tries) Reset() {
 	*x = Tries{}
-	mi := &file_head_proto_msgTypes[35]
+	mi := &file_head_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3389,7 +3543,7 @@ func (x *Tries) String() string {
 func (*Tries) ProtoMessage() {}
 
 func (x *Tries) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[35]
+	mi := &file_head_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3402,7 +3556,7 @@ func (x *Tries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tries.ProtoReflect.Descriptor instead.
 func (*Tries) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{35}
+	return file_head_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Tries) GetSpent() int32 {
@@ -3502,7 +3656,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_head_proto_msgTypes[36]
+	mi := &file_head_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3514,7 +3668,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[36]
+	mi := &file_head_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3527,7 +3681,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{36}
+	return file_head_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Trouble) GetFailures() int32 {
@@ -3659,7 +3813,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_head_proto_msgTypes[37]
+	mi := &file_head_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3671,7 +3825,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[37]
+	mi := &file_head_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3684,7 +3838,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{37}
+	return file_head_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Span) GetStart() int64 {
@@ -3735,7 +3889,7 @@ type RobotsRules struct {
 
 func (x *RobotsRules) Reset() {
 	*x = RobotsRules{}
-	mi := &file_head_proto_msgTypes[38]
+	mi := &file_head_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3747,7 +3901,7 @@ func (x *RobotsRules) String() string {
 func (*RobotsRules) ProtoMessage() {}
 
 func (x *RobotsRules) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[38]
+	mi := &file_head_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3760,7 +3914,7 @@ func (x *RobotsRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RobotsRules.ProtoReflect.Descriptor instead.
 func (*RobotsRules) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{38}
+	return file_head_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RobotsRules) GetOrigin() string {
@@ -3817,7 +3971,7 @@ type SealedFile struct {
 
 func (x *SealedFile) Reset() {
 	*x = SealedFile{}
-	mi := &file_head_proto_msgTypes[39]
+	mi := &file_head_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3829,7 +3983,7 @@ func (x *SealedFile) String() string {
 func (*SealedFile) ProtoMessage() {}
 
 func (x *SealedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[39]
+	mi := &file_head_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3842,7 +3996,7 @@ func (x *SealedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedFile.ProtoReflect.Descriptor instead.
 func (*SealedFile) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{39}
+	return file_head_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SealedFile) GetObject() string {
@@ -3962,7 +4116,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_head_proto_msgTypes[40]
+	mi := &file_head_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3974,7 +4128,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[40]
+	mi := &file_head_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3987,7 +4141,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{40}
+	return file_head_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Layout) GetSpans() *Ref {
@@ -4021,7 +4175,7 @@ type Volume struct {
 
 func (x *Volume) Reset() {
 	*x = Volume{}
-	mi := &file_head_proto_msgTypes[41]
+	mi := &file_head_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4033,7 +4187,7 @@ func (x *Volume) String() string {
 func (*Volume) ProtoMessage() {}
 
 func (x *Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[41]
+	mi := &file_head_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4046,7 +4200,7 @@ func (x *Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volume.ProtoReflect.Descriptor instead.
 func (*Volume) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{41}
+	return file_head_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Volume) GetParts() []*SealedFile {
@@ -4067,7 +4221,7 @@ type Digests struct {
 
 func (x *Digests) Reset() {
 	*x = Digests{}
-	mi := &file_head_proto_msgTypes[42]
+	mi := &file_head_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4079,7 +4233,7 @@ func (x *Digests) String() string {
 func (*Digests) ProtoMessage() {}
 
 func (x *Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[42]
+	mi := &file_head_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4092,7 +4246,7 @@ func (x *Digests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digests.ProtoReflect.Descriptor instead.
 func (*Digests) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{42}
+	return file_head_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Digests) GetSha256() []byte {
@@ -4126,7 +4280,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_head_proto_msgTypes[43]
+	mi := &file_head_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4138,7 +4292,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[43]
+	mi := &file_head_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4151,7 +4305,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{43}
+	return file_head_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Manifest) GetCrawl() string {
@@ -4228,7 +4382,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_head_proto_msgTypes[44]
+	mi := &file_head_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4240,7 +4394,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[44]
+	mi := &file_head_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4253,7 +4407,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{44}
+	return file_head_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Reach) GetKind() string {
@@ -4330,7 +4484,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_head_proto_msgTypes[45]
+	mi := &file_head_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4342,7 +4496,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[45]
+	mi := &file_head_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4355,7 +4509,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{45}
+	return file_head_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Owner) GetTenant() string {
@@ -4387,7 +4541,7 @@ type Shelf struct {
 
 func (x *Shelf) Reset() {
 	*x = Shelf{}
-	mi := &file_head_proto_msgTypes[46]
+	mi := &file_head_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4399,7 +4553,7 @@ func (x *Shelf) String() string {
 func (*Shelf) ProtoMessage() {}
 
 func (x *Shelf) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[46]
+	mi := &file_head_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4412,7 +4566,7 @@ func (x *Shelf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shelf.ProtoReflect.Descriptor instead.
 func (*Shelf) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{46}
+	return file_head_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Shelf) GetRef() *Ref {
@@ -4462,7 +4616,7 @@ type BacklogNotes struct {
 
 func (x *BacklogNotes) Reset() {
 	*x = BacklogNotes{}
-	mi := &file_head_proto_msgTypes[47]
+	mi := &file_head_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4474,7 +4628,7 @@ func (x *BacklogNotes) String() string {
 func (*BacklogNotes) ProtoMessage() {}
 
 func (x *BacklogNotes) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[47]
+	mi := &file_head_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4487,7 +4641,7 @@ func (x *BacklogNotes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BacklogNotes.ProtoReflect.Descriptor instead.
 func (*BacklogNotes) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{47}
+	return file_head_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *BacklogNotes) GetDropped() []*HeldPage {
@@ -4522,7 +4676,7 @@ const file_head_proto_rawDesc = "" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\x03R\x06length\x12\x10\n" +
-	"\x03crc\x18\x04 \x01(\aR\x03crc\"\xef\x05\n" +
+	"\x03crc\x18\x04 \x01(\aR\x03crc\"\x9d\x06\n" +
 	"\x04Head\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x14\n" +
@@ -4546,8 +4700,21 @@ const file_head_proto_rawDesc = "" +
 	"\abuckets\x18\x8f\x02 \x01(\v2\x12.fairshare.BucketsR\abuckets\x12 \n" +
 	"\vpart_tokens\x18\x90\x02 \x03(\x03R\n" +
 	"partTokens\x122\n" +
-	"\aformers\x18\x91\x02 \x03(\v2\x17.fairshare.FormerHolderR\aformers\x12-\n" +
-	"\twitnessed\x18( \x01(\v2\x0f.fairshare.HeadR\twitnessed\"I\n" +
+	"\aformers\x18\x91\x02 \x03(\v2\x17.fairshare.FormerHolderR\aformers\x12,\n" +
+	"\aperiods\x18\xe6\x02 \x03(\v2\x11.fairshare.PeriodR\aperiods\x12-\n" +
+	"\twitnessed\x18( \x01(\v2\x0f.fairshare.HeadR\twitnessed\"g\n" +
+	"\x06Period\x12\x14\n" +
+	"\x05month\x18\x01 \x01(\tR\x05month\x12\x1e\n" +
+	"\n" +
+	"collection\x18\x02 \x01(\tR\n" +
+	"collection\x12'\n" +
+	"\x06before\x18\x03 \x01(\v2\x0f.fairshare.WorkR\x06before\"y\n" +
+	"\x04Work\x12\x14\n" +
+	"\x05saved\x18\x01 \x01(\x03R\x05saved\x12#\n" +
+	"\rarchive_bytes\x18\x02 \x01(\x03R\farchiveBytes\x12\x17\n" +
+	"\aslot_us\x18\x03 \x01(\x03R\x06slotUs\x12\x1d\n" +
+	"\n" +
+	"browser_us\x18\x04 \x01(\x03R\tbrowserUs\"I\n" +
 	"\fFormerHolder\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x03R\x05token\x12#\n" +
 	"\rarchive_bytes\x18\x02 \x01(\x03R\farchiveBytes\"I\n" +
@@ -4575,7 +4742,7 @@ const file_head_proto_rawDesc = "" +
 	"\x05saved\x18\x05 \x01(\x03R\x05saved\x12\x16\n" +
 	"\x06streak\x18\x06 \x01(\x05R\x06streak\x12\x19\n" +
 	"\btrial_ns\x18\a \x01(\x03R\atrialNs\x12\x16\n" +
-	"\x06trials\x18\b \x01(\x05R\x06trials\"\xfd\v\n" +
+	"\x06trials\x18\b \x01(\x05R\x06trials\"\xb7\f\n" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12\x14\n" +
 	"\x05saved\x18\x02 \x01(\x03R\x05saved\x12\x16\n" +
@@ -4598,7 +4765,10 @@ const file_head_proto_rawDesc = "" +
 	"\flast_request\x18A \x01(\v2\x16.fairshare.LastRequestR\vlastRequest\x12\x1d\n" +
 	"\n" +
 	"seeds_read\x18( \x01(\x03R\tseedsRead\x12\x15\n" +
-	"\x06ran_ms\x18) \x01(\x03R\x05ranMs\x12%\n" +
+	"\x06ran_ms\x18) \x01(\x03R\x05ranMs\x12\x18\n" +
+	"\aslot_us\x18\xe6\x02 \x01(\x03R\x06slotUs\x12\x1e\n" +
+	"\n" +
+	"browser_us\x18\xe7\x02 \x01(\x03R\tbrowserUs\x12%\n" +
 	"\x0efrontier_bytes\x18* \x01(\x03R\rfrontierBytes\x12\x1f\n" +
 	"\ventry_bytes\x18+ \x01(\x03R\n" +
 	"entryBytes\x120\n" +
@@ -4990,157 +5160,161 @@ func file_head_proto_rawDescGZIP() []byte {
 }
 
 var file_head_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_head_proto_goTypes = []any{
 	(HostStanding)(0),    // 0: fairshare.HostStanding
 	(Unsaved)(0),         // 1: fairshare.Unsaved
 	(*Ref)(nil),          // 2: fairshare.Ref
 	(*Head)(nil),         // 3: fairshare.Head
-	(*FormerHolder)(nil), // 4: fairshare.FormerHolder
-	(*Buckets)(nil),      // 5: fairshare.Buckets
-	(*Conclusion)(nil),   // 6: fairshare.Conclusion
-	(*Gap)(nil),          // 7: fairshare.Gap
-	(*Losses)(nil),       // 8: fairshare.Losses
-	(*Position)(nil),     // 9: fairshare.Position
-	(*Import)(nil),       // 10: fairshare.Import
-	(*ImportList)(nil),   // 11: fairshare.ImportList
-	(*ImportFile)(nil),   // 12: fairshare.ImportFile
-	(*ImportRange)(nil),  // 13: fairshare.ImportRange
-	(*ImportCursor)(nil), // 14: fairshare.ImportCursor
-	(*Need)(nil),         // 15: fairshare.Need
-	(*LastRequest)(nil),  // 16: fairshare.LastRequest
-	(*Added)(nil),        // 17: fairshare.Added
-	(*OutsideHost)(nil),  // 18: fairshare.OutsideHost
-	(*LeftOut)(nil),      // 19: fairshare.LeftOut
-	(*SeedListRef)(nil),  // 20: fairshare.SeedListRef
-	(*Warning)(nil),      // 21: fairshare.Warning
-	(*Log)(nil),          // 22: fairshare.Log
-	(*LogEntry)(nil),     // 23: fairshare.LogEntry
-	(*AdoptedPart)(nil),  // 24: fairshare.AdoptedPart
-	(*Sweep)(nil),        // 25: fairshare.Sweep
-	(*HeldLinks)(nil),    // 26: fairshare.HeldLinks
-	(*HeldPage)(nil),     // 27: fairshare.HeldPage
-	(*Renders)(nil),      // 28: fairshare.Renders
-	(*RenderClass)(nil),  // 29: fairshare.RenderClass
-	(*SpilledPages)(nil), // 30: fairshare.SpilledPages
-	(*RenderPage)(nil),   // 31: fairshare.RenderPage
-	(*Redirects)(nil),    // 32: fairshare.Redirects
-	(*SiteCookies)(nil),  // 33: fairshare.SiteCookies
-	(*Cookie)(nil),       // 34: fairshare.Cookie
-	(*HostHistory)(nil),  // 35: fairshare.HostHistory
-	(*Control)(nil),      // 36: fairshare.Control
-	(*Tries)(nil),        // 37: fairshare.Tries
-	(*Trouble)(nil),      // 38: fairshare.Trouble
-	(*Span)(nil),         // 39: fairshare.Span
-	(*RobotsRules)(nil),  // 40: fairshare.RobotsRules
-	(*SealedFile)(nil),   // 41: fairshare.SealedFile
-	(*Layout)(nil),       // 42: fairshare.Layout
-	(*Volume)(nil),       // 43: fairshare.Volume
-	(*Digests)(nil),      // 44: fairshare.Digests
-	(*Manifest)(nil),     // 45: fairshare.Manifest
-	(*Reach)(nil),        // 46: fairshare.Reach
-	(*Owner)(nil),        // 47: fairshare.Owner
-	(*Shelf)(nil),        // 48: fairshare.Shelf
-	(*BacklogNotes)(nil), // 49: fairshare.BacklogNotes
-	nil,                  // 50: fairshare.Conclusion.SkipsEntry
-	nil,                  // 51: fairshare.Position.SkipsEntry
-	nil,                  // 52: fairshare.Position.TriesEntry
-	nil,                  // 53: fairshare.Position.ShallowerEntry
-	nil,                  // 54: fairshare.Position.AdoptedBytesEntry
-	nil,                  // 55: fairshare.ImportFile.ChecksumsEntry
-	nil,                  // 56: fairshare.RenderClass.SoughtEntry
-	nil,                  // 57: fairshare.RenderClass.ValuesEntry
-	nil,                  // 58: fairshare.HostHistory.TroublesEntry
-	nil,                  // 59: fairshare.HostHistory.TriesEntry
-	(*PartState)(nil),    // 60: fairshare.PartState
-	(*Batch)(nil),        // 61: fairshare.Batch
+	(*Period)(nil),       // 4: fairshare.Period
+	(*Work)(nil),         // 5: fairshare.Work
+	(*FormerHolder)(nil), // 6: fairshare.FormerHolder
+	(*Buckets)(nil),      // 7: fairshare.Buckets
+	(*Conclusion)(nil),   // 8: fairshare.Conclusion
+	(*Gap)(nil),          // 9: fairshare.Gap
+	(*Losses)(nil),       // 10: fairshare.Losses
+	(*Position)(nil),     // 11: fairshare.Position
+	(*Import)(nil),       // 12: fairshare.Import
+	(*ImportList)(nil),   // 13: fairshare.ImportList
+	(*ImportFile)(nil),   // 14: fairshare.ImportFile
+	(*ImportRange)(nil),  // 15: fairshare.ImportRange
+	(*ImportCursor)(nil), // 16: fairshare.ImportCursor
+	(*Need)(nil),         // 17: fairshare.Need
+	(*LastRequest)(nil),  // 18: fairshare.LastRequest
+	(*Added)(nil),        // 19: fairshare.Added
+	(*OutsideHost)(nil),  // 20: fairshare.OutsideHost
+	(*LeftOut)(nil),      // 21: fairshare.LeftOut
+	(*SeedListRef)(nil),  // 22: fairshare.SeedListRef
+	(*Warning)(nil),      // 23: fairshare.Warning
+	(*Log)(nil),          // 24: fairshare.Log
+	(*LogEntry)(nil),     // 25: fairshare.LogEntry
+	(*AdoptedPart)(nil),  // 26: fairshare.AdoptedPart
+	(*Sweep)(nil),        // 27: fairshare.Sweep
+	(*HeldLinks)(nil),    // 28: fairshare.HeldLinks
+	(*HeldPage)(nil),     // 29: fairshare.HeldPage
+	(*Renders)(nil),      // 30: fairshare.Renders
+	(*RenderClass)(nil),  // 31: fairshare.RenderClass
+	(*SpilledPages)(nil), // 32: fairshare.SpilledPages
+	(*RenderPage)(nil),   // 33: fairshare.RenderPage
+	(*Redirects)(nil),    // 34: fairshare.Redirects
+	(*SiteCookies)(nil),  // 35: fairshare.SiteCookies
+	(*Cookie)(nil),       // 36: fairshare.Cookie
+	(*HostHistory)(nil),  // 37: fairshare.HostHistory
+	(*Control)(nil),      // 38: fairshare.Control
+	(*Tries)(nil),        // 39: fairshare.Tries
+	(*Trouble)(nil),      // 40: fairshare.Trouble
+	(*Span)(nil),         // 41: fairshare.Span
+	(*RobotsRules)(nil),  // 42: fairshare.RobotsRules
+	(*SealedFile)(nil),   // 43: fairshare.SealedFile
+	(*Layout)(nil),       // 44: fairshare.Layout
+	(*Volume)(nil),       // 45: fairshare.Volume
+	(*Digests)(nil),      // 46: fairshare.Digests
+	(*Manifest)(nil),     // 47: fairshare.Manifest
+	(*Reach)(nil),        // 48: fairshare.Reach
+	(*Owner)(nil),        // 49: fairshare.Owner
+	(*Shelf)(nil),        // 50: fairshare.Shelf
+	(*BacklogNotes)(nil), // 51: fairshare.BacklogNotes
+	nil,                  // 52: fairshare.Conclusion.SkipsEntry
+	nil,                  // 53: fairshare.Position.SkipsEntry
+	nil,                  // 54: fairshare.Position.TriesEntry
+	nil,                  // 55: fairshare.Position.ShallowerEntry
+	nil,                  // 56: fairshare.Position.AdoptedBytesEntry
+	nil,                  // 57: fairshare.ImportFile.ChecksumsEntry
+	nil,                  // 58: fairshare.RenderClass.SoughtEntry
+	nil,                  // 59: fairshare.RenderClass.ValuesEntry
+	nil,                  // 60: fairshare.HostHistory.TroublesEntry
+	nil,                  // 61: fairshare.HostHistory.TriesEntry
+	(*PartState)(nil),    // 62: fairshare.PartState
+	(*Batch)(nil),        // 63: fairshare.Batch
 }
 var file_head_proto_depIdxs = []int32{
-	9,  // 0: fairshare.Head.position:type_name -> fairshare.Position
-	8,  // 1: fairshare.Head.losses:type_name -> fairshare.Losses
-	7,  // 2: fairshare.Head.gaps:type_name -> fairshare.Gap
-	6,  // 3: fairshare.Head.unconcluded:type_name -> fairshare.Conclusion
-	5,  // 4: fairshare.Head.buckets:type_name -> fairshare.Buckets
-	4,  // 5: fairshare.Head.formers:type_name -> fairshare.FormerHolder
-	3,  // 6: fairshare.Head.witnessed:type_name -> fairshare.Head
-	50, // 7: fairshare.Conclusion.skips:type_name -> fairshare.Conclusion.SkipsEntry
-	21, // 8: fairshare.Conclusion.warnings:type_name -> fairshare.Warning
-	51, // 9: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
-	2,  // 10: fairshare.Position.log:type_name -> fairshare.Ref
-	17, // 11: fairshare.Position.added:type_name -> fairshare.Added
-	52, // 12: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
-	21, // 13: fairshare.Position.warnings:type_name -> fairshare.Warning
-	16, // 14: fairshare.Position.last_request:type_name -> fairshare.LastRequest
-	18, // 15: fairshare.Position.outside:type_name -> fairshare.OutsideHost
-	19, // 16: fairshare.Position.left_out:type_name -> fairshare.LeftOut
-	15, // 17: fairshare.Position.needs:type_name -> fairshare.Need
-	1,  // 18: fairshare.Position.unsaved:type_name -> fairshare.Unsaved
-	53, // 19: fairshare.Position.shallower:type_name -> fairshare.Position.ShallowerEntry
-	21, // 20: fairshare.Position.unfinished:type_name -> fairshare.Warning
-	54, // 21: fairshare.Position.adopted_bytes:type_name -> fairshare.Position.AdoptedBytesEntry
-	10, // 22: fairshare.Position.import:type_name -> fairshare.Import
-	2,  // 23: fairshare.Import.list:type_name -> fairshare.Ref
-	12, // 24: fairshare.Import.open:type_name -> fairshare.ImportFile
-	2,  // 25: fairshare.ImportList.pages:type_name -> fairshare.Ref
-	12, // 26: fairshare.ImportList.files:type_name -> fairshare.ImportFile
-	55, // 27: fairshare.ImportFile.checksums:type_name -> fairshare.ImportFile.ChecksumsEntry
-	2,  // 28: fairshare.ImportFile.pieces:type_name -> fairshare.Ref
-	14, // 29: fairshare.ImportFile.cursor:type_name -> fairshare.ImportCursor
-	13, // 30: fairshare.ImportFile.passed:type_name -> fairshare.ImportRange
-	14, // 31: fairshare.ImportRange.after:type_name -> fairshare.ImportCursor
-	14, // 32: fairshare.ImportRange.through:type_name -> fairshare.ImportCursor
-	23, // 33: fairshare.Log.entries:type_name -> fairshare.LogEntry
-	48, // 34: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
-	39, // 35: fairshare.LogEntry.spans:type_name -> fairshare.Span
-	40, // 36: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
-	39, // 37: fairshare.LogEntry.moved:type_name -> fairshare.Span
-	39, // 38: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
-	48, // 39: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
-	35, // 40: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
-	33, // 41: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
-	32, // 42: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
-	28, // 43: fairshare.LogEntry.renders:type_name -> fairshare.Renders
-	26, // 44: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
-	49, // 45: fairshare.LogEntry.backlog_notes:type_name -> fairshare.BacklogNotes
-	25, // 46: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
-	60, // 47: fairshare.LogEntry.part:type_name -> fairshare.PartState
-	61, // 48: fairshare.LogEntry.outbox:type_name -> fairshare.Batch
-	24, // 49: fairshare.LogEntry.adopted:type_name -> fairshare.AdoptedPart
-	9,  // 50: fairshare.AdoptedPart.position:type_name -> fairshare.Position
-	60, // 51: fairshare.AdoptedPart.state:type_name -> fairshare.PartState
-	27, // 52: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
-	31, // 53: fairshare.Renders.pages:type_name -> fairshare.RenderPage
-	30, // 54: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
-	29, // 55: fairshare.Renders.classes:type_name -> fairshare.RenderClass
-	56, // 56: fairshare.RenderClass.sought:type_name -> fairshare.RenderClass.SoughtEntry
-	57, // 57: fairshare.RenderClass.values:type_name -> fairshare.RenderClass.ValuesEntry
-	2,  // 58: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
-	34, // 59: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
-	58, // 60: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
-	59, // 61: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
-	36, // 62: fairshare.HostHistory.controls:type_name -> fairshare.Control
-	0,  // 63: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
-	2,  // 64: fairshare.Span.ref:type_name -> fairshare.Ref
-	2,  // 65: fairshare.Span.entries:type_name -> fairshare.Ref
-	2,  // 66: fairshare.SealedFile.index:type_name -> fairshare.Ref
-	44, // 67: fairshare.SealedFile.digests:type_name -> fairshare.Digests
-	2,  // 68: fairshare.SealedFile.parts:type_name -> fairshare.Ref
-	42, // 69: fairshare.SealedFile.layout:type_name -> fairshare.Layout
-	2,  // 70: fairshare.Layout.spans:type_name -> fairshare.Ref
-	41, // 71: fairshare.Volume.parts:type_name -> fairshare.SealedFile
-	3,  // 72: fairshare.Manifest.head:type_name -> fairshare.Head
-	41, // 73: fairshare.Manifest.files:type_name -> fairshare.SealedFile
-	46, // 74: fairshare.Manifest.reach:type_name -> fairshare.Reach
-	2,  // 75: fairshare.Shelf.ref:type_name -> fairshare.Ref
-	27, // 76: fairshare.BacklogNotes.dropped:type_name -> fairshare.HeldPage
-	27, // 77: fairshare.BacklogNotes.skipped:type_name -> fairshare.HeldPage
-	38, // 78: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
-	37, // 79: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
-	80, // [80:80] is the sub-list for method output_type
-	80, // [80:80] is the sub-list for method input_type
-	80, // [80:80] is the sub-list for extension type_name
-	80, // [80:80] is the sub-list for extension extendee
-	0,  // [0:80] is the sub-list for field type_name
+	11, // 0: fairshare.Head.position:type_name -> fairshare.Position
+	10, // 1: fairshare.Head.losses:type_name -> fairshare.Losses
+	9,  // 2: fairshare.Head.gaps:type_name -> fairshare.Gap
+	8,  // 3: fairshare.Head.unconcluded:type_name -> fairshare.Conclusion
+	7,  // 4: fairshare.Head.buckets:type_name -> fairshare.Buckets
+	6,  // 5: fairshare.Head.formers:type_name -> fairshare.FormerHolder
+	4,  // 6: fairshare.Head.periods:type_name -> fairshare.Period
+	3,  // 7: fairshare.Head.witnessed:type_name -> fairshare.Head
+	5,  // 8: fairshare.Period.before:type_name -> fairshare.Work
+	52, // 9: fairshare.Conclusion.skips:type_name -> fairshare.Conclusion.SkipsEntry
+	23, // 10: fairshare.Conclusion.warnings:type_name -> fairshare.Warning
+	53, // 11: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
+	2,  // 12: fairshare.Position.log:type_name -> fairshare.Ref
+	19, // 13: fairshare.Position.added:type_name -> fairshare.Added
+	54, // 14: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
+	23, // 15: fairshare.Position.warnings:type_name -> fairshare.Warning
+	18, // 16: fairshare.Position.last_request:type_name -> fairshare.LastRequest
+	20, // 17: fairshare.Position.outside:type_name -> fairshare.OutsideHost
+	21, // 18: fairshare.Position.left_out:type_name -> fairshare.LeftOut
+	17, // 19: fairshare.Position.needs:type_name -> fairshare.Need
+	1,  // 20: fairshare.Position.unsaved:type_name -> fairshare.Unsaved
+	55, // 21: fairshare.Position.shallower:type_name -> fairshare.Position.ShallowerEntry
+	23, // 22: fairshare.Position.unfinished:type_name -> fairshare.Warning
+	56, // 23: fairshare.Position.adopted_bytes:type_name -> fairshare.Position.AdoptedBytesEntry
+	12, // 24: fairshare.Position.import:type_name -> fairshare.Import
+	2,  // 25: fairshare.Import.list:type_name -> fairshare.Ref
+	14, // 26: fairshare.Import.open:type_name -> fairshare.ImportFile
+	2,  // 27: fairshare.ImportList.pages:type_name -> fairshare.Ref
+	14, // 28: fairshare.ImportList.files:type_name -> fairshare.ImportFile
+	57, // 29: fairshare.ImportFile.checksums:type_name -> fairshare.ImportFile.ChecksumsEntry
+	2,  // 30: fairshare.ImportFile.pieces:type_name -> fairshare.Ref
+	16, // 31: fairshare.ImportFile.cursor:type_name -> fairshare.ImportCursor
+	15, // 32: fairshare.ImportFile.passed:type_name -> fairshare.ImportRange
+	16, // 33: fairshare.ImportRange.after:type_name -> fairshare.ImportCursor
+	16, // 34: fairshare.ImportRange.through:type_name -> fairshare.ImportCursor
+	25, // 35: fairshare.Log.entries:type_name -> fairshare.LogEntry
+	50, // 36: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
+	41, // 37: fairshare.LogEntry.spans:type_name -> fairshare.Span
+	42, // 38: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
+	41, // 39: fairshare.LogEntry.moved:type_name -> fairshare.Span
+	41, // 40: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
+	50, // 41: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
+	37, // 42: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
+	35, // 43: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
+	34, // 44: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
+	30, // 45: fairshare.LogEntry.renders:type_name -> fairshare.Renders
+	28, // 46: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
+	51, // 47: fairshare.LogEntry.backlog_notes:type_name -> fairshare.BacklogNotes
+	27, // 48: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
+	62, // 49: fairshare.LogEntry.part:type_name -> fairshare.PartState
+	63, // 50: fairshare.LogEntry.outbox:type_name -> fairshare.Batch
+	26, // 51: fairshare.LogEntry.adopted:type_name -> fairshare.AdoptedPart
+	11, // 52: fairshare.AdoptedPart.position:type_name -> fairshare.Position
+	62, // 53: fairshare.AdoptedPart.state:type_name -> fairshare.PartState
+	29, // 54: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
+	33, // 55: fairshare.Renders.pages:type_name -> fairshare.RenderPage
+	32, // 56: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
+	31, // 57: fairshare.Renders.classes:type_name -> fairshare.RenderClass
+	58, // 58: fairshare.RenderClass.sought:type_name -> fairshare.RenderClass.SoughtEntry
+	59, // 59: fairshare.RenderClass.values:type_name -> fairshare.RenderClass.ValuesEntry
+	2,  // 60: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
+	36, // 61: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
+	60, // 62: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
+	61, // 63: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
+	38, // 64: fairshare.HostHistory.controls:type_name -> fairshare.Control
+	0,  // 65: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
+	2,  // 66: fairshare.Span.ref:type_name -> fairshare.Ref
+	2,  // 67: fairshare.Span.entries:type_name -> fairshare.Ref
+	2,  // 68: fairshare.SealedFile.index:type_name -> fairshare.Ref
+	46, // 69: fairshare.SealedFile.digests:type_name -> fairshare.Digests
+	2,  // 70: fairshare.SealedFile.parts:type_name -> fairshare.Ref
+	44, // 71: fairshare.SealedFile.layout:type_name -> fairshare.Layout
+	2,  // 72: fairshare.Layout.spans:type_name -> fairshare.Ref
+	43, // 73: fairshare.Volume.parts:type_name -> fairshare.SealedFile
+	3,  // 74: fairshare.Manifest.head:type_name -> fairshare.Head
+	43, // 75: fairshare.Manifest.files:type_name -> fairshare.SealedFile
+	48, // 76: fairshare.Manifest.reach:type_name -> fairshare.Reach
+	2,  // 77: fairshare.Shelf.ref:type_name -> fairshare.Ref
+	29, // 78: fairshare.BacklogNotes.dropped:type_name -> fairshare.HeldPage
+	29, // 79: fairshare.BacklogNotes.skipped:type_name -> fairshare.HeldPage
+	40, // 80: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
+	39, // 81: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
+	82, // [82:82] is the sub-list for method output_type
+	82, // [82:82] is the sub-list for method input_type
+	82, // [82:82] is the sub-list for extension type_name
+	82, // [82:82] is the sub-list for extension extendee
+	0,  // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_head_proto_init() }
@@ -5155,7 +5329,7 @@ func file_head_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_head_proto_rawDesc), len(file_head_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   58,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -422,6 +422,7 @@ type RenderReply struct {
 	Sought        []byte                 `protobuf:"bytes,6,opt,name=sought,proto3" json:"sought,omitempty"`                                                                           // crawl.Names: those by which its scripts looked for elements
 	Sketch        []byte                 `protobuf:"bytes,100,opt,name=sketch,proto3" json:"sketch,omitempty"`                                                                         // novelty.Sketch of what it shows, if it was run
 	Built         *BuiltText             `protobuf:"bytes,241,opt,name=built,proto3" json:"built,omitempty"`                                                                           // of a load that has run to its end
+	BrowserUs     int64                  `protobuf:"varint,358,opt,name=browser_us,json=browserUs,proto3" json:"browser_us,omitempty"`                                                 // of its turn at a browser, since the call's last reply
 	Needs         []*Need                `protobuf:"bytes,120,rep,name=needs,proto3" json:"needs,omitempty"`
 	Skipped       []*HeldPage            `protobuf:"bytes,275,rep,name=skipped,proto3" json:"skipped,omitempty"`                                                                                  // as in BacklogNotes. Only a load's last reply has any
 	Lessons       map[uint64]string      `protobuf:"bytes,30,rep,name=lessons,proto3" json:"lessons,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`       // lessons.Set: those that the load has learnt or used. Only its last reply has any
@@ -566,6 +567,13 @@ func (x *RenderReply) GetBuilt() *BuiltText {
 	return nil
 }
 
+func (x *RenderReply) GetBrowserUs() int64 {
+	if x != nil {
+		return x.BrowserUs
+	}
+	return 0
+}
+
 func (x *RenderReply) GetNeeds() []*Need {
 	if x != nil {
 		return x.Needs
@@ -641,7 +649,7 @@ const file_render_proto_rawDesc = "" +
 	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x12\x18\n" +
 	"\asources\x18\x05 \x01(\tR\asources\x12\x16\n" +
 	"\x06embeds\x18\x06 \x01(\tR\x06embeds\x12\x14\n" +
-	"\x05links\x18\a \x01(\tR\x05links\"\xbb\a\n" +
+	"\x05links\x18\a \x01(\tR\x05links\"\xdb\a\n" +
 	"\vRenderReply\x12)\n" +
 	"\x04page\x18\x01 \x01(\v2\x15.fairshare.RenderPageR\x04page\x12\x18\n" +
 	"\amissing\x18\x02 \x01(\x05R\amissing\x12\x17\n" +
@@ -660,7 +668,9 @@ const file_render_proto_rawDesc = "" +
 	"\bleft_out\x18\xb1\x01 \x03(\v2\x12.fairshare.LeftOutR\aleftOut\x12\x16\n" +
 	"\x06sought\x18\x06 \x01(\fR\x06sought\x12\x16\n" +
 	"\x06sketch\x18d \x01(\fR\x06sketch\x12+\n" +
-	"\x05built\x18\xf1\x01 \x01(\v2\x14.fairshare.BuiltTextR\x05built\x12%\n" +
+	"\x05built\x18\xf1\x01 \x01(\v2\x14.fairshare.BuiltTextR\x05built\x12\x1e\n" +
+	"\n" +
+	"browser_us\x18\xe6\x02 \x01(\x03R\tbrowserUs\x12%\n" +
 	"\x05needs\x18x \x03(\v2\x0f.fairshare.NeedR\x05needs\x12.\n" +
 	"\askipped\x18\x93\x02 \x03(\v2\x13.fairshare.HeldPageR\askipped\x12=\n" +
 	"\alessons\x18\x1e \x03(\v2#.fairshare.RenderReply.LessonsEntryR\alessons\x12F\n" +

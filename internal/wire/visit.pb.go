@@ -571,6 +571,7 @@ type VisitEnd struct {
 	Answers       []Answer               `protobuf:"varint,10,rep,packed,name=answers,proto3,enum=fairshare.Answer" json:"answers,omitempty"` // one for each good answer, in order
 	TookNs        *int64                 `protobuf:"varint,11,opt,name=took_ns,json=tookNs,proto3,oneof" json:"took_ns,omitempty"`            // the server, for its last request, if that got a good answer
 	Refused       bool                   `protobuf:"varint,12,opt,name=refused,proto3" json:"refused,omitempty"`                              // its last request got 403, 429 or 503, or no connection
+	SlotUs        int64                  `protobuf:"varint,358,opt,name=slot_us,json=slotUs,proto3" json:"slot_us,omitempty"`                 // for how long its requests have held a slot
 	InDoubt       []*Task                `protobuf:"bytes,185,rep,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`               // their pages were delivered, and then their connection brought a surplus answer
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -688,6 +689,13 @@ func (x *VisitEnd) GetRefused() bool {
 		return x.Refused
 	}
 	return false
+}
+
+func (x *VisitEnd) GetSlotUs() int64 {
+	if x != nil {
+		return x.SlotUs
+	}
+	return 0
 }
 
 func (x *VisitEnd) GetInDoubt() []*Task {
@@ -1818,7 +1826,7 @@ const file_visit_proto_rawDesc = "" +
 	"\bsitemaps\x182 \x01(\bR\bsitemaps\x12\x16\n" +
 	"\x06cookie\x18Z \x01(\fR\x06cookie\x12\x18\n" +
 	"\aunsaved\x18[ \x01(\bR\aunsaved\x12+\n" +
-	"\acookies\x18\\ \x03(\v2\x11.fairshare.CookieR\acookiesJ\x04\b3\x104J\x04\b4\x105J\x04\b5\x106\"\xba\x03\n" +
+	"\acookies\x18\\ \x03(\v2\x11.fairshare.CookieR\acookiesJ\x04\b3\x104J\x04\b4\x105J\x04\b5\x106\"\xd4\x03\n" +
 	"\bVisitEnd\x12\x14\n" +
 	"\x05visit\x18\x01 \x01(\x03R\x05visit\x12\x14\n" +
 	"\x05tried\x18\x02 \x01(\x05R\x05tried\x12\x18\n" +
@@ -1833,7 +1841,8 @@ const file_visit_proto_rawDesc = "" +
 	"\aanswers\x18\n" +
 	" \x03(\x0e2\x11.fairshare.AnswerR\aanswers\x12\x1c\n" +
 	"\atook_ns\x18\v \x01(\x03H\x00R\x06tookNs\x88\x01\x01\x12\x18\n" +
-	"\arefused\x18\f \x01(\bR\arefused\x12+\n" +
+	"\arefused\x18\f \x01(\bR\arefused\x12\x18\n" +
+	"\aslot_us\x18\xe6\x02 \x01(\x03R\x06slotUs\x12+\n" +
 	"\bin_doubt\x18\xb9\x01 \x03(\v2\x0f.fairshare.TaskR\ainDoubtB\n" +
 	"\n" +
 	"\b_took_ns\"3\n" +

@@ -24,6 +24,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/dashboard"
 	"github.com/harborlight/fairshare/internal/coordinator/monitor"
 	"github.com/harborlight/fairshare/internal/coordinator/public"
+	"github.com/harborlight/fairshare/internal/coordinator/server/accounting"
 	"github.com/harborlight/fairshare/internal/coordinator/server/admin"
 	"github.com/harborlight/fairshare/internal/coordinator/server/collections"
 	"github.com/harborlight/fairshare/internal/coordinator/server/crawls"
@@ -74,6 +75,7 @@ type Server struct {
 	Admin       *admin.Service
 	Search      *searching.Service
 	Sites       *sites.Service
+	Accounting  *accounting.Service
 
 	signIn *signin.Service
 	router httpapi.Config
@@ -117,6 +119,7 @@ func New(cfg Config) *Server {
 		Tokens: httpapi.Tokens{Ledger: cfg.Ledger, Links: links, OperatorToken: cmp.Or(cfg.OperatorToken, cfg.Secret)},
 	})
 	s.Sites = sites.New(sites.Config{Ledger: cfg.Ledger, Poller: cfg.Poller, Owned: finder, AdminRules: adminRules, Limiters: limiters, Crawls: s.Crawls})
+	s.Accounting = accounting.New(accounting.Config{Ledger: cfg.Ledger, Store: cfg.Catalog.Store, Limiters: limiters})
 	s.router = httpapi.Config{
 		Ledger: cfg.Ledger, CheckContact: cfg.CheckContact, Limiters: limiters, Problems: problems, Crawls: s.Crawls, TenantOf: finder.TenantOf,
 		Authenticator: s.signIn,
@@ -136,6 +139,7 @@ func (s *Server) Handler(metrics *prometheus.Registry) http.Handler {
 	s.Search.AddRoutes(r)
 	s.Admin.AddRoutes(r)
 	s.signIn.AddRoutes(r)
+	s.Accounting.AddRoutes(r)
 	r.HandleForOperator("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
 	r.HandleForOperator("GET /debug/pprof/", http.HandlerFunc(pprof.Index))
 	r.HandleForOperator("GET /debug/pprof/profile", http.HandlerFunc(pprof.Profile))

@@ -49,7 +49,7 @@ type Policy struct {
 	// Grace is how long after an object was named a commit may still name it.
 	Grace time.Duration
 
-	// An ended crawl's record leaves the ledger at either of these, and so does the mark of a pruned run.
+	// An ended crawl's record leaves the ledger at either of these, and so does the mark of a pruned run. A row of the audit trail leaves at the first.
 	KeepEnded time.Duration
 	MaxEnded  int
 	// Each coordinator then caches it, until newer ones take this much memory.
@@ -184,6 +184,11 @@ func (k *Keeper) Run(ctx context.Context) error {
 	loops.Go(func() error {
 		return k.repeat(ctx, "delete abandoned uploads", abandonedEvery, func(ctx context.Context) error { return k.deleteAbandonedUploads(ctx, pruner.catalog) })
 	})
+	loops.Go(func() error { return k.repeat(ctx, "book the tenants' usage", bookInterval, k.cfg.Term.BookUsage) })
+	loops.Go(func() error {
+		return k.repeat(ctx, "book the usage of earlier formats", retireInterval, func(ctx context.Context) error { return k.bookEarlier(ctx, pruner.catalog) })
+	})
+	loops.Go(func() error { return k.repeat(ctx, "move the audit trail", retireInterval, k.moveAudit) })
 	lists := &listSweeper{cfg: k.cfg}
 	loops.Go(func() error { return k.repeat(ctx, "delete seed lists", retireInterval, lists.sweep) })
 	return loops.Wait()

@@ -41,6 +41,7 @@ type Catalog struct {
 	crawls      *Crawls
 	schedules   *Schedules
 	storage     *Storage
+	usage       *Usage
 	workers     *Workers
 	accounts    interface{ IsReleased(crawl string) bool }
 }
@@ -63,7 +64,7 @@ func (s *Catalog) init(all *State) {
 		retries:    newRetryState(),
 
 		config: all.config, footprints: all.footprints, keys: all.keys, accounts: all.Accounts, checks: all.Checks,
-		collections: all.Collections, crawls: all.Crawls, schedules: all.Schedules, storage: all.Storage, workers: all.Workers,
+		collections: all.Collections, crawls: all.Crawls, schedules: all.Schedules, storage: all.Storage, usage: all.Usage, workers: all.Workers,
 	}
 }
 

@@ -71,7 +71,7 @@ func (s *Workers) commit(t *Tx, lease *leaseState, commit *wire.Commit) *wire.Co
 			t.put(keyHead+c.id, head)
 			return &wire.CommitResult{Rejected: true, Why: why, TooOld: commit.Generation < s.storage.generations.GetFloor()}
 		}
-		head.Position, head.Slow = commit.Position, commit.Slow
+		head.Position, head.Slow, head.Periods = commit.Position, commit.Slow, s.usage.periodsAtCommit(t, c)
 		if t.env.Now.Sub(time.Unix(0, head.Losses.GetSince())) > lossMemory {
 			head.Losses = nil
 		}

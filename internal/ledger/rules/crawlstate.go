@@ -399,7 +399,7 @@ func copyHead(h *wire.Head) *wire.Head {
 		Partition: h.Partition, Holder: h.Holder, Token: h.Token, Position: h.Position,
 		SealedBytes: h.SealedBytes, SealedSpans: h.SealedSpans, SettledSequence: h.SettledSequence, Losses: h.Losses, Gaps: h.Gaps, Slow: h.Slow,
 		Standby: h.Standby, Copies: h.Copies, HeldSince: h.HeldSince, Unconcluded: h.Unconcluded, Counters: h.Counters,
-		BacklogMark: h.BacklogMark, Divided: h.Divided, Buckets: h.Buckets, PartTokens: h.PartTokens, Formers: h.Formers,
+		BacklogMark: h.BacklogMark, Divided: h.Divided, Buckets: h.Buckets, PartTokens: h.PartTokens, Formers: h.Formers, Periods: h.Periods,
 	}
 	head.ProtoReflect().SetUnknown(h.ProtoReflect().GetUnknown()) // in case a newer release has not raised wire.Format
 	return head

@@ -37,7 +37,7 @@ var kinds = byPrefix(slices.Concat(
 	requestKinds, backupKinds, clockKinds,
 	crawlKinds, queueKinds, workerKinds, hostKinds, seedListKinds, scheduleKinds, siteKinds,
 	collectionKinds, catalogKinds, storageKinds, checkKinds, segmentKinds,
-	accountKinds, secretKinds, webhookKinds,
+	accountKinds, secretKinds, webhookKinds, usageKinds, auditKinds,
 ))
 
 func byPrefix(all []kind) map[string]kind {

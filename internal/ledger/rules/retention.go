@@ -95,7 +95,7 @@ func (s *Catalog) Retirable(now time.Time, r Retention, limit int) (due []*wire.
 		}
 		for _, id := range slices.Backward(group) {
 			c := s.crawls.byID[id]
-			taken[id], due = true, append(due, &wire.RetiredCrawl{Record: c.record, Seeds: c.seeds, Head: c.head, Files: s.storage.files[id]})
+			taken[id], due = true, append(due, &wire.RetiredCrawl{Record: c.record, Seeds: c.seeds, Head: withPeriods(c), Files: s.storage.files[id]})
 			bytes += len(c.record.Spec) + SeedBytes(c.seeds)
 		}
 		if len(due) >= limit || bytes > maxBytes {
@@ -143,6 +143,7 @@ func (s *Catalog) forget(t *Tx, id string) {
 	}
 	if c := s.crawls.byID[id]; c != nil {
 		s.crawls.dropParts(t, c, nil)
+		s.usage.noteLeaving(t, c)
 	}
 }
 

@@ -60,7 +60,7 @@ func partFrom(head *wire.Head, id wire.PartitionID, position *wire.Position) *wi
 // withoutCounts leaves out all that a root would add up, apart from the lengths that the log goes by.
 func withoutCounts(p *wire.Position) *wire.Position {
 	p = proto.CloneOf(p)
-	p.Saved, p.Failed, p.Discovered, p.LinkedFiles, p.Tiles = 0, 0, 0, 0, 0
+	p.Saved, p.Failed, p.Discovered, p.LinkedFiles, p.Tiles, p.SlotUs, p.BrowserUs = 0, 0, 0, 0, 0, 0, 0
 	p.Skips, p.Warnings, p.Unfinished, p.Outside, p.LeftOut, p.Shallower = nil, nil, nil, nil, nil, nil
 	return p
 }

@@ -60,6 +60,8 @@ type State struct {
 	Accounts *Accounts
 	Secrets  *Secrets
 	Webhooks *Webhooks
+	Usage    *Usage
+	Audit    *Audit
 }
 
 // A part owns the state of one subject.
@@ -71,7 +73,7 @@ type part interface {
 // Part is the whole State, or a part of it that other packages may ask.
 type Part interface {
 	State | Requests | Backup | Clock | Crawls | Queue | Workers | Hosts | SeedLists | Schedules | Sites |
-		Collections | Catalog | Storage | Checks | Segments | Accounts | Secrets | Webhooks
+		Collections | Catalog | Storage | Checks | Segments | Accounts | Secrets | Webhooks | Usage | Audit
 }
 
 // PartOf returns a State's part of a type.
@@ -94,7 +96,7 @@ func NewState(config Config) *State {
 		allocate(&s.keys), allocate(&s.footprints), allocate(&s.Requests), allocate(&s.Backup), allocate(&s.Clock),
 		allocate(&s.Crawls), allocate(&s.Queue), allocate(&s.Workers), allocate(&s.Hosts), allocate(&s.SeedLists), allocate(&s.Schedules), allocate(&s.Sites),
 		allocate(&s.Collections), allocate(&s.Catalog), allocate(&s.Storage), allocate(&s.Checks), allocate(&s.Segments),
-		allocate(&s.Accounts), allocate(&s.Secrets), allocate(&s.Webhooks),
+		allocate(&s.Accounts), allocate(&s.Secrets), allocate(&s.Webhooks), allocate(&s.Usage), allocate(&s.Audit),
 	}
 	for _, part := range s.parts { // Parts need each other, so all must exist first.
 		part.init(s)

@@ -17,8 +17,10 @@ const KeysPerTxn, HeadsPerTxn = 1024, 128
 
 // Env is what a decision takes from outside the ledger.
 type Env struct {
-	Now    time.Time
-	Random *rand.Rand
+	Now time.Time
+	// ClockLead is how far Now is ahead of most coordinators' clocks.
+	ClockLead time.Duration
+	Random    *rand.Rand
 	// Loads are the leader's latest figures, by lease: from 0 for an idle worker to 1 for one that is full, or math.MaxFloat64 for
 	// one that the store fails, or infinite for one that cannot fetch.
 	Loads map[string]float64

@@ -44,6 +44,7 @@ type Workers struct {
 	accounts *Accounts
 	crawls   *Crawls
 	storage  *Storage
+	usage    *Usage
 	queue    interface {
 		maxRunning() int
 		wake()
@@ -58,7 +59,7 @@ func (s *Workers) init(all *State) {
 		orphans:  map[string]bool{},
 
 		config: all.config, backup: all.Backup, keys: all.keys, accounts: all.Accounts, crawls: all.Crawls,
-		queue: all.Queue, storage: all.Storage,
+		queue: all.Queue, storage: all.Storage, usage: all.Usage,
 	}
 }
 

@@ -27,6 +27,7 @@ func sum(parts []*wire.Position) *wire.Position {
 	for i, p := range parts {
 		s.Saved, s.Failed, s.Discovered = s.Saved+p.Saved, s.Failed+p.Failed, s.Discovered+p.Discovered
 		s.LinkedFiles, s.Tiles = s.LinkedFiles+p.LinkedFiles, s.Tiles+p.Tiles
+		s.SlotUs, s.BrowserUs = s.SlotUs+p.SlotUs, s.BrowserUs+p.BrowserUs
 		s.RanMs, s.EmbedWaitMs = max(s.RanMs, p.RanMs), max(s.EmbedWaitMs, p.EmbedWaitMs)
 		s.NoSeedSaved, s.CountsLate, s.Mends = s.NoSeedSaved && p.NoSeedSaved, s.CountsLate || p.CountsLate, s.Mends || p.Mends
 		if i == 0 || p.SeedsRead < s.SeedsRead {

@@ -57,6 +57,7 @@ func (j *job) commit(ctx context.Context, c change) error {
 			return err
 		}
 	}
+	p.SlotUs += j.slotUs.Swap(0)
 	size := int64(128 * len(j.unsealed))
 	for _, span := range c.spans {
 		span.Start, size = p.ArchiveBytes, size+int64(len(span.LooseEntries))

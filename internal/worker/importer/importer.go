@@ -94,6 +94,7 @@ type job struct {
 	lease    Lease
 	head     atomic.Pointer[wire.Head] // as far as commits tell
 	attempts int                       // at fetching files
+	slotUs   atomic.Int64              // that its requests have held since its last commit
 
 	committing *semaphore.Weighted // guards the rest
 	unsealed   []*wire.Span

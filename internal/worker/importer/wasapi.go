@@ -80,7 +80,11 @@ func (j *job) newSource(spec *crawl.Spec) *source {
 		list: spec.Seeds[0], userAgent: j.UserAgent(j.Crawl), headers: spec.Headers.At(weburl.Host(spec.Seeds[0])), delay: spec.Politeness.Delay(),
 	}
 	reserve := func(ctx context.Context, cuts int, cut func()) func() {
-		return j.Reserve(ctx, j.Owner.GetTenant(), cuts, cut)
+		release, began := j.Reserve(ctx, j.Owner.GetTenant(), cuts, cut), time.Now()
+		if release == nil {
+			return nil
+		}
+		return func() { release(); j.slotUs.Add(time.Since(began).Microseconds()) }
 	}
 	s.turns = turns{wake: wait.NewSignal(), permit: j.lease.Permit, locate: j.Dialer.Locate, reserve: reserve, next: strict.Transport(&http.Transport{
 		Proxy: j.Dialer.Proxy, DialContext: j.Dialer.DialContext, TLSHandshakeTimeout: fetch.ConnectTimeout,

@@ -132,10 +132,12 @@ func (p *Pipeline) swapSlot(v *visit, next *wire.Task) {
 	s := p.shared.Slots
 	s.change(func(now time.Time) {
 		if v.slot != nil {
-			s.slicer.Release(now, v.slot, v.takeOverhead(now.Sub(v.slotAt)))
-			v.slot = nil
+			held := now.Sub(v.slotAt)
+			overhead := v.takeOverhead(held)
+			s.slicer.Release(now, v.slot, overhead)
+			v.slot, v.end.SlotUs = nil, v.end.SlotUs+(held-overhead).Microseconds()
 			if p.flow.DemandIsMet() {
-				p.Meter().NoteRound(now.Sub(v.slotAt) + time.Duration(v.lent.DelayNs))
+				p.Meter().NoteRound(held + time.Duration(v.lent.DelayNs))
 			}
 		}
 		if next != nil {

@@ -169,7 +169,9 @@ func (s *Service) ImportFile(ctx context.Context, caller httpapi.Caller, in File
 		return api.Crawl{}, err
 	}
 	spec.Seeds, spec.Import.From = []string{"file:///" + url.PathEscape(file.Name)}, crawl.FromUpload
+	prepared := caller.Call.Prepare()
 	c, err := s.cfg.Crawls.CreateCrawl(beginning, caller, spec, in.Key)
+	prepared()
 	if err != nil || c.Files.Total > 0 { // Another try has just succeeded.
 		return c, err
 	}

@@ -71,7 +71,12 @@ func (s *Service) createSeedList(ctx context.Context, caller httpapi.Caller, in 
 	defer in.Drain()
 	digest := sha256.New()
 	digest.Write([]byte(in.Format))
+	stored := func() {}
+	if caller.Key != "" { // The list may turn out to repeat an earlier one.
+		stored = caller.Call.Prepare()
+	}
 	list, err := s.CreateSeedList(ctx, caller, in.Format.Mark(io.TeeReader(&in.Upload, digest)))
+	stored()
 	if errors.Is(err, ledger.ErrRefused) && caller.Key != "" { // The first try may have taken the room.
 		_, _ = io.Copy(digest, &in.Upload) // A text that breaks off has another digest.
 		if id, record := s.cfg.Ledger.SeedLists.OfKey(caller.Tenant, caller.Key+string(digest.Sum(nil))); record != nil {
@@ -99,6 +104,7 @@ func (s *Service) CreateSeedList(ctx context.Context, caller httpapi.Caller, tex
 
 // storeSeeds makes a list whose id no user gets.
 func (s *Service) storeSeeds(ctx context.Context, call *ledger.Call, tenant string, text io.Reader, life time.Duration) (api.SeedList, error) {
+	defer call.Prepare()()
 	return s.storeSeedsOf(ctx, call, tenant, "", text, life)
 }
 

@@ -37,6 +37,7 @@ type verifyReply struct {
 func (s *Service) verifyCrawl(ctx context.Context, caller httpapi.Caller, in *httpapi.CrawlPath) (*verifyReply, error) {
 	c, err := s.cfg.Owned.CrawlOrPruned(ctx, caller, in.ID)
 	if err == nil {
+		caller.Call.OnCrawlOf(c.Record.Tenant)
 		err = s.cfg.Ledger.Update(ctx, caller.Call, func(state *rules.State, t *rules.Tx) error {
 			return state.Checks.AskToVerify(t, in.ID, c.Record.Tenant)
 		})

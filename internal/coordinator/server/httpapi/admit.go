@@ -21,6 +21,7 @@ import (
 type admission struct {
 	caller  Caller
 	key     string // its Idempotency-Key
+	path    string // as it was sent, without its query
 	conn    *conn
 	shown   rules.Shown                    // by its answer, if it changes nothing
 	lapsed  error                          // of checkContact, if its route goes on in an outage
@@ -56,7 +57,7 @@ func (router *Router) admit(rt Route) func(huma.Context, func(huma.Context)) {
 			router.refuse(ctx, err)
 			return
 		}
-		admitted := admission{caller: caller, key: r.Header.Get(keyHeader), conn: connOf(r), leave: func() {}, pay: func(time.Duration) error { return nil }}
+		admitted := admission{caller: caller, key: r.Header.Get(keyHeader), path: r.URL.EscapedPath(), conn: connOf(r), leave: func() {}, pay: func(time.Duration) error { return nil }}
 		if admitted.lapsed = lapsed; !rt.changes() && !(rt.InOutage == GoesOn && caller.Operator) {
 			admitted.shown = rt.Shows(r, caller)
 		}

@@ -1,7 +1,8 @@
 package httpapi
 
 // The mutation guard wraps the handler of every route that may change something. It has the change's own transaction check
-// the caller's token, the role and the idempotency key. A change takes effect at once, but the guard reports success only when the store has it.
+// the caller's token, the role and the idempotency key, and write its row of the audit trail.
+// A change takes effect at once, but the guard reports success only when the store has it.
 
 import (
 	"cmp"
@@ -34,6 +35,7 @@ func guardMutation[I, O any](router *Router, rt Route, handler func(context.Cont
 	return func(ctx context.Context, caller Caller, in *I) (*O, error) {
 		admitted := ctx.Value(admissionKey{}).(admission)
 		request := ledger.Request{Tenant: caller.Tenant, Token: caller.Token, HungUp: func() bool { return admitted.conn.hungUp(admitted.patience(rt)) }}
+		request.Deed = deedOf[O](rt, caller, admitted.path, in)
 		key := admitted.key
 		if len([]rune(key)) > maxKeyLength {
 			return nil, Invalid("header."+keyHeader, "it may have %d characters", maxKeyLength)

@@ -110,7 +110,7 @@ func (router *Router) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if isPerson(r) {
 		w = &pageWriter{ResponseWriter: w, page: router.problemPage}
 	}
-	if (strings.HasSuffix(r.URL.Path, "/changes") || strings.HasSuffix(r.URL.Path, "/sites") && r.Method == http.MethodGet) && strings.Count(r.URL.Path, "/") == 4 {
+	if (strings.HasSuffix(r.URL.Path, "/changes") || strings.HasSuffix(r.URL.Path, "/sites") && r.Method == http.MethodGet) && strings.Count(r.URL.Path, "/") == 4 || r.URL.Path == "/v1/usage" {
 		api.FormatByAccept(r)
 	}
 	// Bodies are JSON whatever they claim, so that a bare `curl -d` works. No

@@ -1,0 +1,129 @@
+package rules
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// Audit has the newest rows of the audit trail. A row is written by the transaction that makes a user's change,
+// and stays until the leader has moved it to the store (package audit). It needs no record of its tenant.
+type Audit struct {
+	rows     map[string]*wire.AuditRow // by id
+	byTenant sortedSets[string]        // their ids, and all under ""
+
+	// What it needs.
+	footprints *footprints
+}
+
+func (s *Audit) init(all *State) {
+	*s = Audit{rows: map[string]*wire.AuditRow{}, byTenant: sortedSets[string]{}, footprints: all.footprints}
+}
+
+// The keys that Audit owns, or what they begin with, and their values.
+const (
+	keyAudit = "audit/" // + the row's id: wire.AuditRow
+)
+
+var auditKinds = []kind{
+	{
+		prefix: keyAudit, value: message[wire.AuditRow],
+		apply: func(s *State, c *change) { s.Audit.setRow(c.name, as[wire.AuditRow](c)) },
+	},
+}
+
+// AuditBatch is how many of a tenant's rows move to the store at once, and how many it takes for them to move early.
+const AuditBatch = KeysPerTxn / 2
+
+func (s *Audit) setRow(id string, row *wire.AuditRow) {
+	index := func(row *wire.AuditRow, edit func(*sortedSet, string), sign int) {
+		if row != nil {
+			s.byTenant.edit("", id, edit)
+			s.byTenant.edit(row.Tenant, id, edit)
+			s.footprints.charge(row.Tenant, sign*(bytesPerRequest+proto.Size(row)))
+		}
+	}
+	index(s.rows[id], (*sortedSet).remove, -1)
+	index(row, (*sortedSet).add, +1)
+	setOrDelete(s.rows, id, row)
+}
+
+// A Deed is the row of one call. It gets its id at the call's first change, and keeps it. So a call
+// that takes several transactions, or whose transaction is tried again, can only write the same row again.
+type Deed struct {
+	once sync.Once
+	row  *wire.AuditRow
+}
+
+// NewDeed takes a row that says who has made which call. The ledger adds its id, time, tenant and subject. It returns nil for nil.
+func NewDeed(row *wire.AuditRow) *Deed {
+	if row == nil {
+		return nil
+	}
+	return &Deed{row: proto.CloneOf(row)}
+}
+
+// AuditID returns a text that sorts after the ids of all rows from before a time, and before all others.
+func AuditID(at time.Time) string { return timeKey(max(0, at.UnixNano()), "") }
+
+// Audited makes a decision, and writes a deed's row with it, unless deed is nil. A decision that fails, writes nothing or finds
+// its idempotency key used has changed nothing, and leaves no row. The row is the owner's, unless the operator changes what is a tenant's.
+func (s *State) Audited(t *Tx, deed *Deed, owner string, decide func() error) error {
+	first := len(t.txn.Then)
+	if err := decide(); err != nil || deed == nil || len(t.txn.Then) == first || t.repeats != 0 {
+		return err
+	}
+	deed.once.Do(func() {
+		row, at := deed.row, t.env.Now.Add(-t.env.ClockLead)
+		row.Id, row.At, row.Tenant = AuditID(at)+fmt.Sprintf("%016x", t.env.Random.Uint64()), at.UnixNano(), owner
+		for _, w := range t.txn.Then[first:] {
+			altered := s.alteredBy(w, owner)
+			if row.Tenant == OperatorTenant {
+				row.Tenant = cmp.Or(altered.Tenant, OperatorTenant)
+			}
+			if len(altered.Subjects) > 0 && altered.Subjects[0].Name != "" && row.Subject == "" {
+				row.Subject = string(altered.Subjects[0].Topic) + "/" + altered.Subjects[0].Name
+			}
+		}
+	})
+	if s.Audit.rows[deed.row.Id] == nil {
+		t.put(keyAudit+deed.row.Id, deed.row)
+	}
+	return nil
+}
+
+// Newest returns up to n rows of a tenant, or of all, whose ids sort below before, if that is given. The newest comes first.
+func (s *Audit) Newest(tenant, before string, n int, wanted func(*wire.AuditRow) bool) (rows []*wire.AuditRow) {
+	for _, id := range slices.Backward(s.byTenant[tenant].last(len(s.rows), before)) {
+		if len(rows) == n {
+			break
+		} else if wanted(s.rows[id]) {
+			rows = append(rows, s.rows[id])
+		}
+	}
+	return rows
+}
+
+// Due returns the oldest rows of each tenant that has a whole batch, or a row from before a time.
+func (s *Audit) Due(before time.Time) (batches [][]*wire.AuditRow) {
+	for _, tenant := range slices.Sorted(maps.Keys(s.byTenant)) {
+		if ids := s.byTenant[tenant]; tenant != "" && (len(ids) >= AuditBatch || ids[0] < AuditID(before)) {
+			batch := make([]*wire.AuditRow, min(len(ids), AuditBatch))
+			for i := range batch {
+				batch[i] = s.rows[ids[i]]
+			}
+			batches = append(batches, batch)
+		}
+	}
+	return batches
+}
+
+// Forget is for a row that the store has.
+func (s *Audit) Forget(t *Tx, row *wire.AuditRow) { t.delete(keyAudit + row.Id) }
