@@ -503,7 +503,7 @@ func TestOperatorManagesTheCluster(t *testing.T) {
 
 	b.press("Sign out")
 	b.signIn(token)
-	if tabs := b.js(`document.getElementById("nav").textContent`); tabs != "CrawlsCollectionsSearchSchedulesBlocksWebhooksTokens" {
+	if tabs := b.js(`document.getElementById("nav").textContent`); tabs != "CrawlsCollectionsSearchSchedulesBlocksWebhooksTokensUsageAudit" {
 		t.Errorf("a tenant is offered %q", tabs)
 	}
 }

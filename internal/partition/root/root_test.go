@@ -34,7 +34,7 @@ func adoptAll(t *testing.T, r *Root, now time.Time, reports ...*wire.PartReport)
 func TestWhoeverAddsACountHasDecidedHowPartsAddUp(t *testing.T) {
 	summed := []string{
 		"saved", "failed", "discovered", "skips", "embed_wait_ms", "warnings", "no_seed_saved", "seeds_read", "ran_ms", "outside", "left_out",
-		"linked_files", "tiles", "counts_late", "needs", "mends", "unsaved", "shallower", "unfinished",
+		"linked_files", "tiles", "counts_late", "needs", "mends", "unsaved", "shallower", "unfinished", "slot_us", "browser_us",
 	}
 	ofTheRootsLog := []string{"sequence", "archive_bytes", "log", "spans", "oldest_generation", "newest_generation", "added", "entry_bytes", "adopted_bytes"}
 	ofOnePartition := []string{"tries", "last_request", "frontier_bytes", "import"}

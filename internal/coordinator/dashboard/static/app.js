@@ -2,6 +2,7 @@
 // and stops whatever it started when its signal aborts.
 
 import { call, may, reportOutage } from "./api.js";
+import { auditPage } from "./audit.js";
 import { blocksPage } from "./blocks.js";
 import { changesPage } from "./changes.js";
 import { clusterPage } from "./cluster.js";
@@ -19,6 +20,7 @@ import { session } from "./session.js";
 import { institutionForm } from "./signin.js";
 import { newCrawlPage } from "./submit.js";
 import { tokensPage } from "./tokens.js";
+import { usagePage } from "./usage.js";
 import { webhooksPage } from "./webhooks.js";
 import { failure } from "./widgets.js";
 
@@ -31,6 +33,8 @@ const routes = [
   tab("/blocks", blocksPage, "Blocks"),
   tab("/webhooks", webhooksPage, "Webhooks", "admin"),
   tab("/tokens", tokensPage, "Tokens", "admin"),
+  tab("/usage", usagePage, "Usage"),
+  tab("/audit", auditPage, "Audit", "admin"),
   tab("/cluster", clusterPage, "Cluster", "operator"),
   tab("/tenants", tenantsPage, "Tenants", "operator"),
   tab("/hosts", hostsPage, "Hosts", "operator"),
