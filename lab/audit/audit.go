@@ -46,6 +46,8 @@ const (
 	Retries     = "retries"       // fetch no page that the retried crawl has
 	Schedules   = "schedules"     // make each run, unless the last still runs
 	Webhooks    = "webhooks"      // tell of each change of state, in order
+	Usage       = "usage"         // never falls, and ends with exactly the crawls' pages and bytes
+	Trail       = "audit trail"   // has one row for each confirmed change
 
 	Shares   = "shares" // these six are made only where the workload asks
 	Starts   = "starts"
@@ -99,6 +101,7 @@ func Judge(run *record.Run) *Report {
 		s.checkOutages()
 		s.checkWhileStoreIsAway()
 	})
+	a.checkAccounts()
 	loads := a.checkCommons()
 	report := a.measure()
 	report.Loads = loads

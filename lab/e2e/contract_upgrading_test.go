@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"crypto/rand"
+	"fmt"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -181,6 +182,15 @@ func everyStateCarriesOn(in *installation, old string, signal syscall.Signal) {
 			}
 		}
 		in.call(200, "GET", "/v1/crawls", "").has(in.T, "crawls.#", len(all)+1)
+		eventually(in.T, "the usage has each crawl's pages and bytes once", func() bool {
+			sum := func(path, list, field string) (n int) {
+				for r, i := in.call(200, "GET", path, ""), 0; i < r.number(list+".#"); i++ {
+					n += r.number(fmt.Sprint(list, ".", i, ".", field))
+				}
+				return n
+			}
+			return sum("/v1/usage", "usage", "pages") == sum("/v1/crawls", "crawls", "progress.saved") && sum("/v1/usage", "usage", "new_bytes") == sum("/v1/crawls", "crawls", "progress.bytes")
+		})
 	}
 	isAllThere()
 

@@ -32,6 +32,8 @@ type client struct {
 	// Polls wait for one of a bounded number of connections. Other calls never wait behind them.
 	polls, others *http.Client
 
+	answered func(request, answer) // hears of each try as it was answered; it may be nil
+
 	mu        sync.Mutex
 	calls     map[string]*record.Calls
 	surprises []string
@@ -153,6 +155,9 @@ func (c *client) once(ctx context.Context, r request, result any) answer {
 		response.Body.Close()
 	}
 	a.Received = c.now()
+	if c.answered != nil {
+		c.answered(r, a)
+	}
 	a.takeUnconfirmed(r)
 	if a.status == 0 && ctx.Err() != nil {
 		return a // we hung up

@@ -7,6 +7,7 @@ package load
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -43,6 +44,7 @@ type Driver struct {
 	attacks []*attack
 	hooks   *receiver // or nil
 
+	accounts record.Accounts
 	capacity []record.Capacity
 	end      time.Duration
 }
@@ -58,6 +60,11 @@ func New(ctx context.Context, cfg Config) (*Driver, error) {
 	}
 	d := &Driver{Config: cfg, client: newClient(cfg.API), byName: map[string]*crawl{}}
 	d.prefix = "lab" + strconv.FormatUint(rand.Uint64N(1<<25), 32) + "-"
+	if cfg.Workload.Watch.Accounts > 0 && cfg.Workload.Tenants.Count == 0 {
+		return nil, errors.New("watch.accounts needs tenants")
+	} else if cfg.Workload.Watch.Accounts > 0 {
+		d.answered = d.noteChange
+	}
 	if err := d.createTenants(ctx, len(plan)); err != nil {
 		return nil, err
 	}
@@ -112,7 +119,7 @@ func (d *Driver) createTenants(ctx context.Context, crawls int) error {
 		case settings.TotalWeight > 0:
 			limits["total_weight"] = settings.TotalWeight
 		}
-		limits["name"] = d.prefix + strconv.Itoa(i)
+		limits["name"] = d.tenantName(i)
 		var tenant struct{ Token string }
 		create := request{kind: "tenant", method: http.MethodPost, path: "/v1/tenants", token: d.Token, body: limits}
 		a := d.persist(ctx, create, &tenant)
@@ -160,6 +167,12 @@ func (d *Driver) Crawl(ctx context.Context, calm <-chan struct{}) error {
 	if d.Workload.Watch.Download > 0 {
 		watchers.Go(func() { d.watchArchives(watching) })
 	}
+	if d.Workload.Watch.Accounts > 0 {
+		watchers.Go(func() { d.watchUsage(watching) })
+	}
+	if d.Workload.Watch.Delete > 0 {
+		watchers.Go(func() { d.deleteEnded(ctx, watching) })
+	}
 	for reader := range d.Workload.Watch.Dashboards {
 		watchers.Go(func() { d.watchDashboard(watching, reader) })
 	}
@@ -199,7 +212,7 @@ func (d *Driver) Collect(ctx context.Context) error {
 	var downloads errgroup.Group
 	downloads.SetLimit(8)
 	for _, c := range d.crawls {
-		if c.ID != "" && c.Plan.Sampled {
+		if c.ID != "" && c.Plan.Sampled && !c.Deleted {
 			downloads.Go(func() error { return c.downloadFinal(ctx) })
 		}
 	}
@@ -212,6 +225,9 @@ func (d *Driver) Collect(ctx context.Context) error {
 	if err := d.deleteBases(ctx); err != nil {
 		return err
 	}
+	if d.Workload.Watch.Accounts > 0 {
+		d.collectAccounts(ctx)
+	}
 	d.polls.CloseIdleConnections()
 	d.others.CloseIdleConnections()
 	return ctx.Err()
@@ -221,7 +237,7 @@ func (d *Driver) Collect(ctx context.Context) error {
 func (d *Driver) Record() *record.Run {
 	d.client.mu.Lock()
 	defer d.client.mu.Unlock()
-	run := &record.Run{Workload: *d.Workload, Epoch: d.epoch, End: d.end, Capacity: d.capacity, Calls: d.calls, Surprises: d.surprises}
+	run := &record.Run{Workload: *d.Workload, Epoch: d.epoch, End: d.end, Capacity: d.capacity, Calls: d.calls, Surprises: d.surprises, Accounts: d.accounts}
 	for _, c := range d.crawls {
 		run.Crawls = append(run.Crawls, &c.Crawl)
 	}
@@ -324,7 +340,7 @@ func (d *Driver) checkListing(ctx context.Context, tenant int) error {
 		cursor = list.Next
 	}
 	for _, c := range d.crawls {
-		if c.Plan.Tenant == tenant && c.ID != "" && !listed[c] {
+		if c.Plan.Tenant == tenant && c.ID != "" && !listed[c] && !c.Deleted {
 			d.complain("tenant %d's list lacks %s (%s)", tenant, c.Plan.Name, c.ID)
 		}
 	}

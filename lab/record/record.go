@@ -30,6 +30,7 @@ type Run struct {
 	Faults    []Fault
 	Log       web.Log
 	Usage     Usage
+	Accounts  Accounts
 }
 
 // A Call is when a request was sent and its answer received. It took effect in between.
@@ -56,6 +57,8 @@ type Crawl struct {
 	CutOff bool
 	// Skipped is set for a retry that found nothing to do, and for a scheduled run that was not made.
 	Skipped bool
+	// Deleted is set if it was deleted while others still ran.
+	Deleted bool
 	// LacksSeeds is set if its late seeds were not accepted.
 	LacksSeeds bool
 	Base       string // its dedup_against, as the cluster shows it
@@ -151,7 +154,7 @@ type Action struct {
 // An Archive is the digest of one complete download.
 type Archive struct {
 	Call
-	Final  bool  // begun after the crawling
+	Final  bool  // begun after the crawling, or before the crawl was deleted
 	Bytes  int64 // as downloaded
 	Leases []Lease
 	Pages  []Page // response records in order, without robots.txt

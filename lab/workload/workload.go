@@ -124,6 +124,8 @@ type Watch struct {
 	Hedge      time.Duration `yaml:"hedge"`      // after which a new crawl is sent to the next coordinator as well; zero is never
 	Outputs    float64       `yaml:"outputs"`    // the fraction of checked archives that are also read as WACZ, by CDXJ and through WASAPI
 	Webhooks   bool          `yaml:"webhooks"`   // each tenant has one, and some of their receivers fail for a while
+	Accounts   time.Duration `yaml:"accounts"`   // between reads of the usage. Unless it is zero, that and the audit trail of each tenant are judged
+	Delete     time.Duration `yaml:"delete"`     // between deletions of ended crawls; zero is never
 	// Impatient polls do not wait for the answer before. That is for timing a recovery from faults
 	// that are made by other means, where a poll of a dead coordinator would add its three seconds.
 	Impatient bool `yaml:"impatient"`
