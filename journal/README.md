@@ -281,6 +281,8 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 314 | [An independent check of lines, steady crawls and surveys](314-a-check-of-lines-and-steady-crawls.md) |
 | 320 | [An independent check of patient requests, receipts and hand-overs](320-a-check-of-receipts-and-hand-overs.md) |
 | 353 | [A collection as one WACZ](353-a-collection-as-one-wacz.md) |
+| 358 | [Usage by month](358-usage-by-month.md) |
+| 359 | [The audit trail](359-the-audit-trail.md) |
 
 ## Bugs
 Each bug that was known at format 8 or found since has a file in [bugs](bugs). An earlier one stands at the end of the decision that it changed. "Open" there means open at the time; the [known issues](../docs/known-issues.md) are those of today.

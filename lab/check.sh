@@ -24,7 +24,7 @@ seed=$1 out=$(realpath -m "$2") sets=("${@:3}")
 	small-sites-in-faults,cut-off,rate-limits+dns
 	old-disks,store-away,old-disk-alone
 	new-hosts-in-faults,embeds-in-faults,starts-in-faults+dns
-	garbage+dns,faults
+	garbage+dns,faults,accounts
 	hostile
 	shared-host+dns
 	rendering,drain

@@ -212,6 +212,9 @@ func TestTheGuideToRunningTheServiceWorks(t *testing.T) {
 	g.step(`2 workers`, `city-library`)
 	g.step(`checked: 0 damaged`)
 	g.step(`town.test +1 +10s`)
+	g.step(`\d{4}-\d\d +city-library +\d`)
+	g.run("cat bill.csv", `^month,tenant,pages,new_bytes,`)
+	g.step(`(?s)Ada Lovelace +POST /v1/crawls .*city-library +POST /v1/tokens +role=curator.*operator +POST /v1/tenants`)
 	g.step()
 	g.allWereTried()
 
