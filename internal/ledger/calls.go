@@ -88,12 +88,12 @@ func (c *Call) WithoutKey() *Call {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	step := NewCall(Request{Tenant: c.asked.Tenant, Token: c.asked.Token, HungUp: c.asked.HungUp, readsOnly: c.asked.readsOnly})
-	step.deed = c.deed
+	step.deed, step.prepares = c.deed, c.prepares
 	return step
 }
 
-// Prepare says that until done is called, the call's transactions only make ready for its change, as by storing its seeds.
-// They leave no row in the audit trail, since the change may yet be refused.
+// Prepare says that until done is called, the call's transactions are not its change: they make ready for that, as by storing its seeds,
+// or finish it. They leave no row in the audit trail. The change may yet be refused, or a repeat of the call may make it.
 func (c *Call) Prepare() (done func()) {
 	add := func(n int) {
 		if c != nil {

@@ -13,11 +13,17 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// bookInterval is how often the leader reads how much each tenant stores.
+// bookInterval is how often the leader reads how much each tenant stores, and looks for rows to move.
 const bookInterval = 10 * time.Second
+
+// hasEarlierUsage pauses, and reports whether bookEarlier has more to do.
+func (k *Keeper) hasEarlierUsage(ctx context.Context) bool {
+	return wait.Sleep(ctx, retireInterval) && !ledger.View(k.cfg.Ledger, (*rules.Usage).Earlier).GetDone()
+}
 
 // bookEarlier adds the crawls that retired before format 14 to the usage, for a while.
 func (k *Keeper) bookEarlier(ctx context.Context, crawls catalog.Catalog) error {

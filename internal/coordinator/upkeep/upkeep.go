@@ -186,9 +186,9 @@ func (k *Keeper) Run(ctx context.Context) error {
 	})
 	loops.Go(func() error { return k.repeat(ctx, "book the tenants' usage", bookInterval, k.cfg.Term.BookUsage) })
 	loops.Go(func() error {
-		return k.repeat(ctx, "book the usage of earlier formats", retireInterval, func(ctx context.Context) error { return k.bookEarlier(ctx, pruner.catalog) })
+		return k.whenever(ctx, "book the usage of earlier formats", k.hasEarlierUsage, func(ctx context.Context) error { return k.bookEarlier(ctx, pruner.catalog) })
 	})
-	loops.Go(func() error { return k.repeat(ctx, "move the audit trail", retireInterval, k.moveAudit) })
+	loops.Go(func() error { return k.repeat(ctx, "move the audit trail", bookInterval, k.moveAudit) })
 	lists := &listSweeper{cfg: k.cfg}
 	loops.Go(func() error { return k.repeat(ctx, "delete seed lists", retireInterval, lists.sweep) })
 	return loops.Wait()

@@ -247,7 +247,9 @@ func (s *Service) deleteImport(ctx context.Context, caller httpapi.Caller, in *h
 }
 
 func (s *Service) discard(ctx context.Context, caller httpapi.Caller, id string) error {
-	if _, err := s.cfg.Ledger.Cancel(ctx, caller.Call.WithoutKey(), id); errors.Is(err, ledger.ErrUnavailable) { // Any other says that it has ended.
+	cancelling := caller.Call.WithoutKey()
+	defer cancelling.Prepare()()
+	if _, err := s.cfg.Ledger.Cancel(ctx, cancelling, id); errors.Is(err, ledger.ErrUnavailable) { // Any other says that it has ended.
 		return err
 	}
 	return s.cfg.Crawls.DeleteCrawl(ctx, caller, id)

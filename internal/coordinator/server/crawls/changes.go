@@ -85,6 +85,9 @@ func (s *Service) CancelCrawl(ctx context.Context, caller httpapi.Caller, id str
 // cancel gives the holder of a large crawl some time to count its links, so that the answer has the final counts.
 func (s *Service) cancel(ctx context.Context, call *ledger.Call, id, key string) (ledger.Crawl, error) {
 	begin := func(ctx context.Context, call *ledger.Call, id, _ string) (ledger.Crawl, error) {
+		if c, _ := s.cfg.Ledger.CachedCrawl(id); c.Record.GetCancelling() {
+			defer call.Prepare()() // as below
+		}
 		if !s.canCommit(id) {
 			return s.cfg.Ledger.Cancel(ctx, call, id)
 		}
@@ -99,6 +102,7 @@ func (s *Service) cancel(ctx context.Context, call *ledger.Call, id, key string)
 	for address, _ := ledger.Ask2(s.cfg.Ledger, (*rules.Crawls).Holder, id); address != "" && wait.Sleep(counting, cancelPoll); {
 		address, _ = ledger.Ask2(s.cfg.Ledger, (*rules.Crawls).Holder, id)
 	}
+	defer call.Prepare()()                    // Whichever call began the cancel has its row in the audit trail.
 	return s.cfg.Ledger.Cancel(ctx, call, id) // The requests have stopped already.
 }
 
