@@ -204,7 +204,14 @@ type HeldCrawl struct {
 
 // TenantList is every tenant.
 type TenantList struct {
-	Tenants []Tenant `json:"tenants" nullable:"false"`
+	Tenants  []Tenant        `json:"tenants" nullable:"false"`
+	Deleting []DeletedTenant `json:"deleting,omitzero" doc:"The deleted tenants of which something is still stored."`
+}
+
+// DeletedTenant is one whose files are being deleted.
+type DeletedTenant struct {
+	Name  string `json:"name"`
+	Bytes int64  `json:"bytes" doc:"What it is still charged for."`
 }
 
 // TenantLimits are the operator's bounds on a tenant. Nil means no bound, and

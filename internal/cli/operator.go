@@ -54,8 +54,18 @@ func tenantCommand() *cobra.Command {
 		tenantSetCommand(),
 		withCall(list, func(ctx context.Context, c *client.Client, _ []string) (api.TenantList, error) {
 			tenants, err := c.ListTenants(ctx)
-			return api.TenantList{Tenants: tenants}, err
-		}, func(w io.Writer, list api.TenantList) { showTenants(w, list.Tenants...) }),
+			if err != nil {
+				return api.TenantList{Tenants: tenants}, err
+			}
+			deleting, err := c.DeletedTenants(ctx)
+			return api.TenantList{Tenants: tenants, Deleting: deleting}, err
+		}, func(w io.Writer, list api.TenantList) {
+			showTenants(w, list.Tenants...)
+			for _, t := range list.Deleting {
+				fmt.Fprintf(os.Stderr, "%s is being deleted, and still has %s.\n", printable(t.Name), size(t.Bytes))
+			}
+		}),
+		tenantDeleteCommand(),
 		withCall(rotate, func(ctx context.Context, c *client.Client, args []string) (api.Credentials, error) {
 			return c.RotateToken(ctx, args[0])
 		}, showCredentials),
@@ -71,6 +81,18 @@ func tenantCreateCommand() *cobra.Command {
 		request.Name = args[0]
 		return c.CreateTenant(ctx, request)
 	}, showCredentials)
+}
+
+func tenantDeleteCommand() *cobra.Command {
+	var confirm string
+	cmd := &cobra.Command{Use: "delete NAME --confirm NAME", Short: "Delete a tenant for good, with all its archives. Its name is never used again", Args: cobra.ExactArgs(1)}
+	cmd.Flags().StringVar(&confirm, "confirm", "", "the tenant's `name` again")
+	return removing(cmd, func(c *client.Client, ctx context.Context, name string) error {
+		if confirm != name {
+			return usageError("this deletes all of the tenant's archives for good, so repeat its name with --confirm")
+		}
+		return c.DeleteTenant(ctx, name, confirm)
+	}, "%s is deleted; 'fairshare tenant list' names it until its files have gone")
 }
 
 func tenantSetCommand() *cobra.Command {

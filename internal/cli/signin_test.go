@@ -47,3 +47,16 @@ func TestLoginPrintsATokenForThePastedAnswer(t *testing.T) {
 	admin.run(0, "sign-in", "delete", "library")
 	ada.run(3, "list")
 }
+
+func TestATenantIsDeletedOnlyWithItsNameRepeated(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t)
+	operator := newShell(t, "FAIRSHARE_URL="+cluster.URL, "FAIRSHARE_TOKEN="+cluster.Token)
+	tenant := newShell(t, "FAIRSHARE_URL="+cluster.URL, "FAIRSHARE_TOKEN="+cluster.Tenant(t, "Q&A"))
+	operator.run(2, "tenant", "delete", "Q&A")
+	operator.run(2, "tenant", "delete", "Q&A", "--confirm", "yes")
+	tenant.run(0, "list")
+	operator.prints("Q&A is deleted", "tenant", "delete", "Q&A", "--confirm", "Q&A")
+	tenant.run(3, "list")
+	operator.run(1, "tenant", "create", "Q&A")
+}

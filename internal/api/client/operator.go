@@ -37,6 +37,17 @@ func (c *Client) ListTenants(ctx context.Context) ([]api.Tenant, error) {
 	return list.Tenants, err
 }
 
+// DeletedTenants returns those of which something is still stored.
+func (c *Client) DeletedTenants(ctx context.Context) ([]api.DeletedTenant, error) {
+	list, err := get[api.TenantList](ctx, c, "/v1/tenants")
+	return list.Deleting, err
+}
+
+// DeleteTenant deletes a tenant with all that it stores, if confirm is its name too.
+func (c *Client) DeleteTenant(ctx context.Context, name, confirm string) error {
+	return c.remove(ctx, tenantPath(name)+"?confirm="+url.QueryEscape(confirm))
+}
+
 // UpdateTenant changes a tenant's limits.
 func (c *Client) UpdateTenant(ctx context.Context, name string, patch api.TenantPatch) (api.Tenant, error) {
 	return call[api.Tenant](ctx, c, request{method: http.MethodPatch, path: tenantPath(name), header: newKey(), body: patch})

@@ -75,3 +75,16 @@ func TestAnAdminSetsUpSingleSignOnAndPeopleSignInWithIt(t *testing.T) {
 		t.Errorf("the answer gives %+v: %v", token, err)
 	}
 }
+
+func TestTheOperatorDeletesATenantOnlyByTypingItsName(t *testing.T) {
+	cluster, b := open(t)
+	cluster.Tenant(t, "Q&A #1")
+	b.signIn(cluster.Token)
+	b.press("Tenants")
+	b.press("Delete")
+	b.fill("Type the tenant’s name", "Q&A"+kb.Enter)
+	b.sees("That is not this tenant’s name")
+	b.look("delete-tenant")
+	b.fill("Type the tenant’s name", "Q&A #1"+kb.Enter)
+	b.sees("No tenants yet")
+}

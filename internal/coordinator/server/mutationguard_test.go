@@ -84,6 +84,7 @@ func mutationCases() map[string]mutationCase {
 		"update-tenant":     {nil, `PATCH /v1/tenants/NAME {"max_queued": 2}`, calls{`PATCH /v1/tenants/NAME {"max_queued": 3}`}, `/v1/tenants/NAME "max_queued":3`},
 		"set-sign-in":       {nil, signIn, calls{strings.Replace(signIn, "first", "second", 1)}, `/v1/tenants/NAME/sign-in "second"`},
 		"delete-sign-in":    {calls{signIn}, "DELETE /v1/tenants/NAME/sign-in", calls{signIn}, `/v1/tenants/NAME/sign-in "first"`},
+		"delete-tenant":     {nil, "DELETE /v1/tenants/NAME?confirm=NAME", nil, `/v1/tenants/NAME "status":404`},
 		"rotate-token":      {nil, "POST /v1/tenants/NAME/token", calls{"DELETE /v1/tenants/NAME/token"}, `/v1/tenants/NAME "revoked":true`},
 		"revoke-token":      {nil, "DELETE /v1/tenants/NAME/token", calls{"POST /v1/tenants/NAME/token"}, `/v1/tenants/NAME "revoked":false`},
 	}

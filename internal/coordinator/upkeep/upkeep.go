@@ -176,6 +176,8 @@ func (k *Keeper) Run(ctx context.Context) error {
 	loops.Go(func() error { return k.repeat(ctx, "note the time", pruneInterval, k.cfg.Term.NoteTime) })
 	pruner := &pruner{catalog: retirer.editor.Catalog}
 	loops.Go(func() error { return k.repeat(ctx, "delete old runs", pruneInterval, pruner.prune) })
+	clearer := &tenantClearer{retirer.editor.Catalog, map[string]*clearing{}}
+	loops.Go(func() error { return k.repeat(ctx, "delete what deleted tenants have", retireInterval, clearer.step) })
 	strays := newStraySweeper(k.cfg, retirer.editor.Catalog)
 	loops.Go(func() error { return k.repeat(ctx, "delete stray files", strayInterval, strays.sweep) })
 	loops.Go(func() error { return k.repeat(ctx, "check the catalog", checkInterval, strays.checkCatalog) })

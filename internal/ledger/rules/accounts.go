@@ -12,6 +12,7 @@ import (
 // It keeps only the hash of a token's secret. A tenant without a record has no limits.
 type Accounts struct {
 	tenants map[string]*wire.TenantRecord
+	deleted map[string]bool // those of them that are only marks: see tenantend.go
 	tokens  tokenState
 	blocks  map[string][]*wire.Block // by tenant, in order
 
@@ -33,6 +34,7 @@ type Accounts struct {
 func (s *Accounts) init(all *State) {
 	*s = Accounts{
 		tenants: map[string]*wire.TenantRecord{},
+		deleted: map[string]bool{},
 		blocks:  map[string][]*wire.Block{},
 		tokens:  tokenState{map[string]*wire.TokenRecord{}, map[string]*wire.TokenRecord{}, sortedSets[string]{}},
 
@@ -55,7 +57,9 @@ var accountKinds = []kind{
 		prefix: keyTenant, awaited: true, value: message[wire.TenantRecord],
 		apply: func(s *State, c *change) { s.Accounts.setTenant(c.name, as[wire.TenantRecord](c)) },
 		alters: func(s *State, w write) Shown {
-			if proto.Equal(written(w, new(wire.TenantRecord)).Limits, s.Accounts.tenants[w.name].GetLimits()) {
+			if record := written(w, new(wire.TenantRecord)); record.Deleted != 0 {
+				return shownOf(w.name, Subject{})
+			} else if proto.Equal(record.Limits, s.Accounts.tenants[w.name].GetLimits()) {
 				return shownOf(w.name, Subject{TopicTenants, w.name})
 			}
 			return shownOf(w.name, Subject{TopicTenants, w.name}, Subject{TopicCrawls, ""}) // Crawls are shown within those limits.

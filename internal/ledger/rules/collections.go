@@ -33,6 +33,7 @@ type Collections struct {
 	footprints *footprints
 	keys       *keyIndex
 	requests   *Requests
+	accounts   *Accounts
 	catalog    *Catalog
 	crawls     *Crawls
 	schedules  *Schedules
@@ -53,7 +54,7 @@ func (s *Collections) init(all *State) {
 		sources:   sortedSets[string]{},
 
 		config: all.config, backup: all.Backup, footprints: all.footprints, keys: all.keys, requests: all.Requests,
-		catalog: all.Catalog, checks: all.Checks, crawls: all.Crawls, schedules: all.Schedules, storage: all.Storage,
+		accounts: all.Accounts, catalog: all.Catalog, checks: all.Checks, crawls: all.Crawls, schedules: all.Schedules, storage: all.Storage,
 	}
 }
 
@@ -151,10 +152,10 @@ func (s *Collections) setCollection(path string, record *wire.CollectionRecord) 
 	}
 }
 
-// Get describes one of a tenant's collections.
+// Get describes one of a tenant's collections. Like List, it finds none of a deleted tenant.
 func (s *Collections) Get(tenant, name string) (Collection, error) {
 	record := s.byPath[CollectionPath(tenant, name)]
-	if record == nil {
+	if record == nil || s.accounts.deleted[tenant] {
 		return Collection{}, ErrNoCollection
 	}
 	return s.describeCollection(record), nil
@@ -201,8 +202,12 @@ func (s *Collections) IsIn(id, collection string) bool {
 func (s *Collections) List(tenant, after string, limit int) (page []Collection) {
 	paths := s.paths[tenant]
 	first, _ := slices.BinarySearch(paths, after+"\x00")
-	for _, path := range paths[first:min(len(paths), first+limit)] {
-		page = append(page, s.describeCollection(s.byPath[path]))
+	for _, path := range paths[first:] {
+		if len(page) >= limit {
+			break
+		} else if record := s.byPath[path]; !s.accounts.deleted[record.Tenant] {
+			page = append(page, s.describeCollection(record))
+		}
 	}
 	return page
 }

@@ -92,7 +92,7 @@ func (s *footprints) checkRoom(tenant string) error {
 // exceedsPart reports whether the ledger is half full, and so many bytes are more than a tenant's equal part of that.
 func (s *footprints) exceedsPart(own int64) bool {
 	half := cmp.Or(s.config.MaxBytes, defaultMaxBytes) / 2
-	return s.keys.bytes >= half && own > half/int64(len(s.accounts.tenants)+1)
+	return s.keys.bytes >= half && own > half/int64(s.accounts.sharers()+1)
 }
 
 // charge adds bytes to a tenant's footprint. A negative number gives them back.

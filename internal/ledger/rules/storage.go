@@ -183,7 +183,7 @@ func (s *Storage) checkRoom(t *Tx, tenant string, more int64) error {
 	if limits := record.Limits; limits != nil && limits.MaxBytes != nil && stored >= *limits.MaxBytes {
 		return fmt.Errorf("%w: %s, and its max_bytes is %d; delete some crawls", ErrRefused, takes(), *limits.MaxBytes)
 	}
-	if part := s.roomToDivide(t, s.allStored+more) / int64(len(s.accounts.tenants)); stored > part {
+	if part := s.roomToDivide(t, s.allStored+more) / int64(max(1, s.accounts.sharers())); stored > part {
 		return fmt.Errorf("%w: the store is nearly full, and %s, where its part is %d; delete some crawls", ErrRefused, takes(), part)
 	}
 	return nil

@@ -30,7 +30,7 @@ func isRevoked(tenant *wire.TenantRecord) bool { return tenant != nil && len(ten
 
 // Tenant describes one tenant.
 func (s *Accounts) Tenant(name string) (Tenant, error) {
-	if s.tenants[name] == nil {
+	if s.tenants[name] == nil || s.deleted[name] {
 		return Tenant{}, errNoTenant
 	}
 	return s.describeTenant(name), nil
@@ -39,7 +39,9 @@ func (s *Accounts) Tenant(name string) (Tenant, error) {
 // Tenants describes all of them, by name.
 func (s *Accounts) Tenants() (tenants []Tenant) {
 	for _, name := range slices.Sorted(maps.Keys(s.tenants)) {
-		tenants = append(tenants, s.describeTenant(name))
+		if !s.deleted[name] {
+			tenants = append(tenants, s.describeTenant(name))
+		}
 	}
 	return tenants
 }
@@ -49,6 +51,8 @@ func (s *Accounts) CreateTenant(t *Tx, name string, hash []byte, limits *wire.Te
 	existing := s.tenant(t, name)
 	if existing == nil {
 		t.put(keyTenant+name, &wire.TenantRecord{TokenSha256: hash, Limits: limits, Created: t.env.Now.UnixNano()})
+	} else if s.deleted[name] {
+		return fmt.Errorf("%w: a tenant named %s has been deleted, and its name is never used again", ErrConflict, name)
 	} else if !bytes.Equal(existing.TokenSha256, hash) {
 		return fmt.Errorf("%w: there is a tenant named %s", ErrConflict, name)
 	}
@@ -57,7 +61,7 @@ func (s *Accounts) CreateTenant(t *Tx, name string, hash []byte, limits *wire.Te
 
 func (s *Accounts) editTenant(t *Tx, name string, edit func(*wire.TenantRecord)) error {
 	record := s.tenant(t, name)
-	if record == nil {
+	if record == nil || s.deleted[name] {
 		return errNoTenant
 	}
 	record = proto.CloneOf(record)
@@ -141,6 +145,9 @@ func checkBounds(spec crawl.Spec, limits *wire.TenantLimits) error {
 func (s *Accounts) setTenant(name string, record *wire.TenantRecord) {
 	old, oldToken := s.tenants[name], s.ownToken(name)
 	setOrDelete(s.tenants, name, record)
+	if delete(s.deleted, name); record.GetDeleted() != 0 {
+		s.deleted[name] = true
+	}
 	s.tokens.replace(oldToken, s.ownToken(name))
 	if old.GetVersion() != record.GetVersion() {
 		for _, id := range s.crawls.lists[listKey{name, crawl.Running}] {

@@ -133,15 +133,20 @@ func (s *Accounts) DeleteToken(t *Tx, tenant, id string) {
 // SetToken replaces the hash of a tenant's own token; nil leaves it without one. That
 // ends its named tokens too, since whoever had the old one may have made any of them. So does a sign-in that the operator has not set.
 func (s *Accounts) SetToken(t *Tx, tenant string, hash []byte) error {
-	s.changeTokens(t, tenant)
-	for _, id := range s.tokens.ids[tenant] {
-		t.delete(keyToken + id)
-	}
+	s.endTokens(t, tenant)
 	return s.editTenant(t, tenant, func(record *wire.TenantRecord) {
 		if record.TokenSha256 = hash; !record.SignIn.GetByOperator() {
 			record.SignIn = nil
 		}
 	})
+}
+
+// endTokens deletes all of a tenant's named tokens.
+func (s *Accounts) endTokens(t *Tx, tenant string) {
+	s.changeTokens(t, tenant)
+	for _, id := range s.tokens.ids[tenant] {
+		t.delete(keyToken + id)
+	}
 }
 
 // CheckCaller lets the decision stand only while a token is valid. The operator's own is nil, and never ends.

@@ -1,9 +1,9 @@
 // The operator's pages: tenants and hosts.
 
 import { create, order, path } from "./api.js";
-import { h } from "./dom.js";
+import { h, render } from "./dom.js";
 import * as format from "./format.js";
-import { dialog, field, numberInput } from "./forms.js";
+import { dialog, field, numberInput, wrong } from "./forms.js";
 import { session } from "./session.js";
 import { showToken } from "./tokens.js";
 import { directory, empty, outOf, rowAction } from "./widgets.js";
@@ -16,11 +16,15 @@ export function actFor(tenant) {
 }
 
 export function tenantsPage(main, { signal }) {
+  const deleting = h("div");
   const refresh = directory(main, {
     title: "Tenants",
     add: { label: "Add tenant", open: () => editTenant(null, refresh) },
     url: "/v1/tenants",
-    rowsOf: (body) => body.tenants,
+    rowsOf(body) {
+      render(deleting, body.deleting?.map((t) => h("p", { class: "hint" }, `${t.name} is being deleted, and still has ${format.bytes(t.bytes)}.`)));
+      return body.tenants;
+    },
     nameOf: (tenant) => tenant.name,
     signal,
     whenEmpty: () => empty("No tenants yet", h("p", {}, "Give each institution a token of its own. It sees only its own crawls.")),
@@ -38,9 +42,11 @@ export function tenantsPage(main, { signal }) {
         rowAction("Limits", t.name, () => editTenant(t, refresh)),
         rowAction("New token", t.name, () => rotateToken(t, refresh)),
         !t.revoked && rowAction("Revoke", t.name, () => revokeToken(t, refresh)),
+        rowAction("Delete", t.name, () => deleteTenant(t, refresh)),
       ] },
     ],
   });
+  main.append(deleting);
 }
 
 const bounds = (tenant) => [
@@ -93,6 +99,16 @@ function revokeToken({ name }, changed) {
   const submit = () => order("DELETE", path`/v1/tenants/${name}/token`).then(changed);
   dialog({ title: `Revoke the token of ${name}?`, verb: "Revoke", danger: true, submit },
     h("p", {}, "Nobody can sign in as this tenant until you make a new token. Crawls carry on."));
+}
+
+function deleteTenant({ name, bytes }, changed) {
+  function submit(read) {
+    if (read.exactly("confirm") !== name) throw wrong("confirm", "That is not this tenant’s name.");
+    return order("DELETE", path`/v1/tenants/${name}?confirm=${name}`).then(changed);
+  }
+  dialog({ title: `Delete ${name} for good?`, verb: "Delete tenant", danger: true, submit },
+    h("p", {}, `All its crawls and collections are deleted, which take ${format.bytes(bytes)}. Its public links stop working. This cannot be undone, and the name can never be used again.`),
+    field("Type the tenant’s name", h("input", { name: "confirm", required: true, autocomplete: "off", autocapitalize: "off" })));
 }
 
 export function hostsPage(main, { signal }) {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/api"
@@ -27,6 +28,9 @@ func (s *Service) addTenantRoutes(r *httpapi.Router) {
 		Summary: "Get a tenant"}, s.getTenant)
 	httpapi.Add(r, httpapi.Route{ID: "update-tenant", Method: http.MethodPatch, Path: "/v1/tenants/{name}", Access: httpapi.Operator,
 		Summary: "Change a tenant's limits"}, s.updateTenant)
+	httpapi.Add(r, httpapi.Route{ID: "delete-tenant", Method: http.MethodDelete, Path: "/v1/tenants/{name}", Access: httpapi.Operator,
+		Summary: "Delete a tenant for good, with all that it stores. Its name is never used again",
+		Details: "Its tokens and public pages end at once. The list of tenants has it under deleting until its files have gone."}, s.deleteTenant)
 	httpapi.Add(r, httpapi.Route{ID: "rotate-token", Method: http.MethodPost, Path: "/v1/tenants/{name}/token", Access: httpapi.Operator,
 		Summary: "Replace a tenant's token, and end its named ones"}, s.rotateToken)
 	httpapi.Add(r, httpapi.Route{ID: "revoke-token", Method: http.MethodDelete, Path: "/v1/tenants/{name}/token", Access: httpapi.Operator,
@@ -63,8 +67,17 @@ func (s *Service) createTenant(ctx context.Context, caller httpapi.Caller, in *c
 }
 
 func (s *Service) listTenants(ctx context.Context, caller httpapi.Caller, _ *struct{}) (*httpapi.Reply[api.TenantList], error) {
-	all, err := ledger.Read(ctx, s.cfg.Ledger, caller.Consistency, func(state *rules.State) ([]ledger.Tenant, error) { return state.Accounts.Tenants(), nil })
-	list := api.TenantList{Tenants: make([]api.Tenant, len(all))}
+	var deleting []api.DeletedTenant
+	all, err := ledger.Read(ctx, s.cfg.Ledger, caller.Consistency, func(state *rules.State) ([]ledger.Tenant, error) {
+		deleting = nil
+		for _, name := range state.Accounts.DeletedTenants() {
+			if remains := state.RemainsOf(name, 1); !remains.IsEmpty() {
+				deleting = append(deleting, api.DeletedTenant{Name: name, Bytes: remains.Bytes})
+			}
+		}
+		return state.Accounts.Tenants(), nil
+	})
+	list := api.TenantList{Tenants: make([]api.Tenant, len(all)), Deleting: deleting}
 	for i, tenant := range all {
 		list.Tenants[i] = s.describeTenant(tenant)
 	}
@@ -99,6 +112,18 @@ func (s *Service) updateTenant(ctx context.Context, caller httpapi.Caller, in *u
 		return nil, err
 	}
 	return s.getTenant(ctx, caller, &in.TenantPath)
+}
+
+type deleteTenantInput struct {
+	TenantPath
+	Confirm string `query:"confirm" doc:"The tenant's name again. Without it nothing is deleted."`
+}
+
+func (s *Service) deleteTenant(ctx context.Context, caller httpapi.Caller, in *deleteTenantInput) (*struct{}, error) {
+	if in.Confirm != in.Name {
+		return nil, httpapi.Invalid("query.confirm", "this deletes all of the tenant's archives for good, so repeat its name as ?confirm=%s", url.QueryEscape(in.Name))
+	}
+	return nil, s.cfg.Ledger.Update(ctx, caller.Call, func(state *rules.State, t *rules.Tx) error { return state.Accounts.DeleteTenant(t, in.Name) })
 }
 
 func (s *Service) rotateToken(ctx context.Context, caller httpapi.Caller, in *TenantPath) (*httpapi.Reply[api.Credentials], error) {
