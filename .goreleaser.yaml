@@ -13,7 +13,7 @@ builds:
 
 archives:
   - wrap_in_directory: true
-    files: [LICENSE, README.md, docs, deploy/systemd, deploy/apparmor, deploy/prometheus]
+    files: [LICENSE, README.md, docs, deploy/systemd, deploy/apparmor, deploy/prometheus, deploy/container/compose.yaml, deploy/helm]
 
 nfpms:
   - formats: [deb]

@@ -144,7 +144,8 @@ func coordinatorCommand() *cobra.Command {
 }
 
 func workerCommand() *cobra.Command {
-	var cfg worker.Config
+	var health healthPort
+	cfg := worker.Config{ShowHealth: health.show}
 	var logs logFlags
 	cmd := &cobra.Command{
 		Use:   "worker --name NAME --data DIR --join HOST:PORT,... --store URL",
@@ -171,7 +172,7 @@ func workerCommand() *cobra.Command {
 			}
 			cfg.CellCommand = append([]string{program, "cell"}, logs.arguments()...)
 			cfg.Log = logs.logger().With("node", cfg.Name)
-			return stopped(cmd.Context(), worker.Run(cmd.Context(), cfg))
+			return stopped(cmd.Context(), health.serveDuring(func() error { return worker.Run(cmd.Context(), cfg) }))
 		},
 	}
 	flags := cmd.Flags()
@@ -182,6 +183,7 @@ func workerCommand() *cobra.Command {
 	flags.StringVar(&cfg.Advertise, "advertise", "", "the `address` at which other nodes reach --listen")
 	flags.StringVar(&cfg.Rack, "rack", "", "a `name` shared by the workers that may fail together")
 	flags.StringVar(&cfg.StoreURL, "store", "", storeUsage)
+	health.addFlag(flags)
 	addFetchFlags(flags, &cfg, "memory")
 	flags.Lookup("slots").DefValue = "64 for each core, as far as --memory has 8MiB for each"
 	flags.Lookup("memory").DefValue = "512MiB for each core, up to three quarters of the machine's or the cgroup's"

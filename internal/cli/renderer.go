@@ -63,7 +63,8 @@ func (b *browserFlags) doWithout(ctx context.Context, err error) error {
 }
 
 func rendererCommand() *cobra.Command {
-	var cfg renderer.Config
+	var health healthPort
+	cfg := renderer.Config{ShowHealth: health.show}
 	var browsers browserFlags
 	var logs logFlags
 	cmd := &cobra.Command{
@@ -85,7 +86,7 @@ func rendererCommand() *cobra.Command {
 				cfg.Log.Info("browsers get no cgroups, so their bounds are only checked every 50 ms", "reason", err)
 			}
 			debug.SetMemoryLimit(cfg.HeapLimit())
-			return stopped(cmd.Context(), renderer.Run(cmd.Context(), cfg))
+			return stopped(cmd.Context(), health.serveDuring(func() error { return renderer.Run(cmd.Context(), cfg) }))
 		},
 	}
 	flags := cmd.Flags()
@@ -95,6 +96,7 @@ func rendererCommand() *cobra.Command {
 	flags.StringVar(&cfg.Listen, "listen", "", "the `address` at which it serves workers (default: any port, on the way to --join)")
 	flags.StringVar(&cfg.Advertise, "advertise", "", "the `address` at which other nodes reach --listen")
 	flags.StringVar(&cfg.StoreURL, "store", "", storeUsage)
+	health.addFlag(flags)
 	browsers.add(flags, thisMachine().browsers())
 	logs.add(flags)
 	required(cmd, "name", "join", "store")

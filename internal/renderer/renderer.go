@@ -50,6 +50,9 @@ type Config struct {
 	Log               *slog.Logger
 
 	Joined func() // unless nil, it is called once the leader knows of the renderer
+
+	// ShowHealth, unless it is nil, is given each answered report's way to tell whether that was lately.
+	ShowHealth func(isMember func() bool)
 }
 
 // HeapLimit is a soft limit that keeps garbage from doubling what hostile pages can make a renderer
@@ -158,6 +161,9 @@ func (r *Renderer) Announce(ctx context.Context) error {
 				r.cfg.Joined()
 			case heard == 2: // Workers have had a report's time to learn of it.
 				r.cfg.Log.Info("joined the cluster", "browsers", r.cfg.Browsers)
+			}
+			if at := time.Now(); heard >= 2 && r.cfg.ShowHealth != nil {
+				r.cfg.ShowHealth(func() bool { return time.Since(at) < timing.LeaseTTL })
 			}
 		}
 		if b := r.idle.takeSpare(r.cfg.Browsers); b != nil {

@@ -74,6 +74,9 @@ type Config struct {
 	ExtentBytes       int64         // zero, but for simulations with small pages; see hold.Config
 	Log               *slog.Logger  `json:"-"`
 
+	// ShowHealth, unless it is nil, is given each lease's way to tell whether the worker may fetch.
+	ShowHealth func(isMember func() bool) `json:"-"`
+
 	// CellCommand starts a process that calls RunCell. It is empty for a worker that
 	// shares its process, which then neither keeps evidence nor tries suspects.
 	CellCommand []string
@@ -246,6 +249,9 @@ func (w *Worker) runSession(ctx context.Context, drain <-chan struct{}) {
 		return
 	case <-ctx.Done():
 		return
+	}
+	if w.cfg.ShowHealth != nil {
+		w.cfg.ShowHealth(s.Permit().Valid)
 	}
 	if dead := w.succession.Dead; dead != "" {
 		w.succession.Dead = ""
