@@ -131,6 +131,9 @@ func (r *request) listingOf(c *collection.Capture, stamp string) listing {
 }
 
 func (r *request) showFront(ctx context.Context) error {
+	if r.opensOnSites() {
+		return r.showSites(ctx)
+	}
 	asked := r.URL.Query()
 	found, next, err := r.captures.Pages(ctx, collection.PageQuery{Words: asked.Get("q"), Cursor: asked.Get("cursor"), Limit: pagesListed}, r.isListed)
 	if errors.Is(err, collection.ErrCursor) {
@@ -142,15 +145,23 @@ func (r *request) showFront(ctx context.Context) error {
 	for _, c := range found {
 		pages = append(pages, r.listingOf(&c, c.ExactTimestamp()))
 	}
+	return r.showOfCollection(http.StatusOK, "front", fields{
+		"Metadata": r.metadata(), "HasSites": r.hasSites(), "Words": asked.Get("q"), "Pages": pages, "Next": next, "Searchable": r.collection.Search != api.SearchOff,
+	})
+}
+
+func (r *request) metadata() map[string][]string {
 	var elements crawl.Metadata
 	_ = json.Unmarshal(r.collection.Metadata, &elements) // It is empty, or was checked.
-	metadata := map[string][]string{}
+	return textsOf(elements)
+}
+
+func textsOf(elements crawl.Metadata) map[string][]string {
+	texts := map[string][]string{}
 	for name := range elements {
-		metadata[name], _ = elements.Texts(name)
+		texts[name], _ = elements.Texts(name)
 	}
-	return r.showOfCollection(http.StatusOK, "front", fields{
-		"Metadata": metadata, "Words": asked.Get("q"), "Pages": pages, "Next": next, "Searchable": r.collection.Search != api.SearchOff,
-	})
+	return texts
 }
 
 type period struct {

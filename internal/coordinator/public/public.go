@@ -151,6 +151,9 @@ func (r *request) serveLink(l link) (err error) {
 		return errMethod
 	}
 	shown := rules.Shown{Tenant: r.tenant, Subjects: []rules.Subject{{Topic: rules.TopicPublic}, {Topic: rules.TopicPublished}}}
+	if l.view == front {
+		shown.Subjects = append(shown.Subjects, rules.Subject{Topic: rules.TopicSites})
+	}
 	if r.secret != "" { // A replay link ends with its token.
 		shown.Subjects = append(shown.Subjects, rules.Subject{Topic: rules.TopicTokens})
 	}

@@ -60,7 +60,7 @@ export function call(method, path, { signal, ...options } = {}) {
   });
 }
 
-async function ask(method, path, { body, headers, signal, token = session.token, tenant = session.actingFor, timeoutMs = usualTimeoutMs }) {
+async function ask(method, path, { body, headers, signal, token = session.token, tenant = session.actingFor, timeoutMs = usualTimeoutMs, asFile }) {
   if (tenant) headers = { ...headers, "Fairshare-Tenant": encodeURIComponent(tenant) };
   const timeout = AbortSignal.timeout(timeoutMs);
   let response, text;
@@ -72,6 +72,7 @@ async function ask(method, path, { body, headers, signal, token = session.token,
       signal: AbortSignal.any([signal, timeout]),
       cache: "no-store", // or a GET would wait for its like
     });
+    if (asFile && response.ok) return await response.blob(); // A text would lose its byte order mark.
     text = await response.text();
   } catch {
     throw new Problem(0, { detail: "The coordinator does not answer." });

@@ -43,6 +43,9 @@ export const replaysCollections = ({ public_url, replay_url }) => Boolean(replay
 // viewCollection opens any collection as its public pages would be, but with its withheld crawls.
 export const viewCollection = (me, collection, capture) => openSignedIn(me, collection, capture ? addressOf(capture) : "");
 
+// viewLatest opens the latest capture of a URL.
+export const viewLatest = (me, collection, url) => openSignedIn(me, collection, withScheme(url));
+
 async function openSignedIn(me, collection, address) {
   const link = await call("POST", path`/v1/collections/${collection.name}/replay-link?signed_in=true`, { tenant: ownerOf(collection, me) });
   openElsewhere(`${link.signed_in_url}/${address}`);

@@ -14,6 +14,7 @@ import { metadataFacts, metadataFields } from "./metadata.js";
 import { downloadCollection } from "./package.js";
 import { watchNews } from "./repeat.js";
 import { searchCard } from "./search.js";
+import { sitesOf } from "./sites.js";
 import { card, collectionLink, directory, empty, facts, failure, stats } from "./widgets.js";
 
 const pagesShown = 20;
@@ -44,7 +45,7 @@ export function collectionsPage(main, { me, query, signal }) {
 export function collectionPage(main, { me, id: name, query, signal }) {
   const [url, tenant] = [path`/v1/collections/${name}`, (me.operator && query.get("tenant")) || undefined];
   const [head, about] = [h("div"), h("div")];
-  let collection;
+  let collection, sites, showSites;
   const actionsOf = (capture) => [
     captureActions(me, collection, capture),
     may(me, "admin") && h("button", { type: "button", class: "quiet", "aria-label": `Block ${capture.url}`, onclick: () => addBlock({ url: capture.url, tenant }) }, "Block…"),
@@ -58,7 +59,9 @@ export function collectionPage(main, { me, id: name, query, signal }) {
       const before = collection;
       collection = latest;
       const own = { collection: name, tenant: latest.tenant };
-      if (!before) main.replaceChildren(head, about,
+      if (!before) [sites, showSites] = sitesOf(latest, { me, tenant }, signal);
+      showSites(latest);
+      if (!before) main.replaceChildren(head, about, sites,
         searchCard(name, tenant, h("p", {}, h("a", { href: linkTo({ name, tenant }, "changes") }, "See what has changed"))),
         h("div", { class: "columns" }, pages, captures), latestCrawls("Crawls", own, me, signal), importsOf(own, signal));
       if (!before || ["public_url", "crawls", "last"].some((key) => before[key] !== latest[key])) search();

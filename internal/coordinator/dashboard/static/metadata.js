@@ -6,15 +6,17 @@ import { field, more, row, textarea } from "./forms.js";
 
 const common = ["description", "subject", "creator", "rights"];
 const elements = [...common, "title", "contributor", "publisher", "coverage", "date", "language", "type", "format", "identifier", "source", "relation"];
-const labelOf = (name) => (name === "title" ? "Other titles" : capital(name));
-const textsOf = (value) => [value ?? []].flat();
+const labelOf = (name, titled) => (name === "title" && !titled ? "Other titles" : capital(name));
+export const textsOf = (value) => [value ?? []].flat();
 
 export const metadataFacts = (metadata) => elements.filter((name) => textsOf(metadata?.[name]).length > 0)
   .map((name) => [labelOf(name), textsOf(metadata[name]).map((text) => h("p", { dir: "auto" }, text))]);
 
-export function metadataFields(metadata) {
-  const controls = elements.map((name) => textarea(`metadata.${name}`, name === "description" ? 3 : 2, textsOf(metadata?.[name]).join("\n"), { class: "prose" }));
-  const [description, ...others] = controls.map((control, i) => field(labelOf(elements[i]), control));
+// metadataFields begins with the title for a thing that is titled by its metadata.
+export function metadataFields(metadata, { titled } = {}) {
+  const controls = elements.map((name) => textarea(`metadata.${name}`, name === "description" ? 3 : name === "title" && titled ? 1 : 2, textsOf(metadata?.[name]).join("\n"), { class: "prose" }));
+  const [description, ...others] = controls.map((control, i) => field(labelOf(elements[i], titled), control));
+  const title = titled && others.splice(common.length - 1, 1);
 
   // changes returns the part of a request that replaces the metadata, if that was edited.
   function changes() {
@@ -27,5 +29,5 @@ export function metadataFields(metadata) {
     return controls.some(({ value, defaultValue }) => value !== defaultValue) ? { metadata: edited, metadata_was: metadata ?? {} } : {};
   }
   const hint = h("p", { class: "hint" }, "Put each subject or name on a line of its own.");
-  return { fields: [description, row(others.splice(0, common.length - 1)), hint, more("More of Dublin Core", row(others))], changes };
+  return { fields: [title, description, row(others.splice(0, common.length - 1)), hint, more("More of Dublin Core", row(others))], changes };
 }
