@@ -14,6 +14,14 @@ A manual whose style sheet answered 404 replayed bare. Nothing named the pages t
 Only the last was built. It first scans the index, and reads no record if no file has gone wrong. The work takes turns like a download's, and its result is cached like a download's layout.
 Beyond 20,000 pages it reads an even sample. Each file still counts for the page that first led to it, so the sample loses the counts of rare files, and not the files.
 
+With pages of 30 KB and 50 links in a store in memory, and one missing style sheet, the first call took this much CPU time in three runs on a busy machine. A second call took under 0.1 ms.
+
+| pages | CPU seconds |
+|---|---|
+| 2,000 | 0.47 to 0.51 |
+| 20,000 | 3.4 to 3.6 |
+| 60,000, sampled | 3.3 to 3.4 |
+
 ## Which URLs a retry may name
 Only those that the crawl has come to. A retry carries the crawl's session and secret headers, so a free choice would let any curator make requests in the name of a colleague.
 So the list has only files that were tried, and each of its rows can be retried. Embeds that were never asked for are left to the warnings.

@@ -19,10 +19,10 @@ import (
 // tableOfTowns has three scopes and three frequencies. Site 137 is crawled whole, and only when asked.
 // The others are paused, since one of them could otherwise come due during a test.
 func tableOfTowns(n int) string {
-	table := "URL,Title,Description,Subject,Scope,Frequency,Paused\n"
+	table := "URL,Title,Description,Subject,Scope,Frequency,Active\n"
 	for i := range n {
 		scope, every := []string{"One Page", "domain", "Standard"}[i%3], []string{"One-Time", "Weekly", "Quarterly"}[i/3%3]
-		table += fmt.Sprintf("http://town%03d.test/,Town %[1]d,\"Minutes, <b>budgets</b> and news of town %[1]d.\",Local government,%s,%s,%t\n", i, scope, every, every != "One-Time")
+		table += fmt.Sprintf("http://town%03d.test/,Town %[1]d,\"Minutes, <b>budgets</b> and news of town %[1]d.\",Local government,%s,%s,%s\n", i, scope, every, map[bool]string{true: "yes", false: "no"}[every == "One-Time"])
 	}
 	return table
 }
@@ -67,7 +67,7 @@ func TestACuratorImportsCrawlsPatchesAndPublishesASiteThatAVisitorReplays(t *tes
 	b.look("sites")
 
 	b.fill("Find a site", "town137")
-	b.sees("Town 137")
+	localtest.Eventually(t, "only that site is listed", func() bool { return b.js(`document.querySelectorAll(".sites tbody tr").length`) == "1" })
 	b.press("Crawl now")
 	b.sees("Style sheet of 3 pages")
 	sites.mended.Store(true)
@@ -77,7 +77,7 @@ func TestACuratorImportsCrawlsPatchesAndPublishesASiteThatAVisitorReplays(t *tes
 
 	b.press("Town councils")
 	b.fill("Find a site", "town137")
-	b.sees("5 URLs")
+	b.sees("5 URLs\n1 missing file")
 	b.look("site-crawled")
 	showsStyledPage := func(reader *tab, heading string) {
 		t.Helper()
@@ -87,7 +87,7 @@ func TestACuratorImportsCrawlsPatchesAndPublishesASiteThatAVisitorReplays(t *tes
 		})
 	}
 	private := b.opens("View site")
-	private.sees("as archived on")
+	private.arrivesAt("http://town137.test/\nas archived on")
 	private.close()
 
 	b.press("Change")
@@ -95,11 +95,12 @@ func TestACuratorImportsCrawlsPatchesAndPublishesASiteThatAVisitorReplays(t *tes
 	b.press("Save")
 	b.sees("Public address")
 	visitor := browse(t, b.js(`document.querySelector(".facts a").href`))
-	visitor.sees("Minutes, <b>budgets</b> and news of town 0.\nhttp://town000.test/ · no capture to show")
+	visitor.arrivesAt("Minutes, <b>budgets</b> and news of town 0.\n\nhttp://town000.test/ · no capture to show")
+	visitor.look("public-first-sites")
 	visitor.press("Next sites")
-	visitor.sees("Town 50")
+	visitor.arrivesAt("Town 50")
 	visitor.fill("Words of a site's name, description or address ", "budgets 13"+kb.Enter)
-	visitor.sees("http://town137.test/ · last captured")
+	visitor.arrivesAt("http://town137.test/ · last captured")
 	visitor.look("public-sites")
 	for _, word := range []string{"Quarterly", "quarterly", "prefix", "site.css", "warning"} {
 		if strings.Contains(visitor.js(`document.body.innerHTML`), word) {

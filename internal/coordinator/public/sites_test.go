@@ -45,12 +45,12 @@ func TestASiteShowsOnlyTheDateOfACaptureThatReplayShows(t *testing.T) {
 	l.save("", front)
 	withheld := l.save("news", front, func(r *api.CrawlRequest) { r.Headers = crawl.Headers{"Authorization": "secret"} })
 	shows(old)
-	must(l.Release(t.Context(), withheld.ID))
+	must(l.ReleaseCrawl(t.Context(), withheld.ID))
 	shows(withheld)
 
-	must(l.CreateBlock(t.Context(), api.BlockRequest{URL: front, Match: "exact", From: l.stamp(withheld, front)}))
+	must(l.CreateBlock(t.Context(), api.BlockRequest{URL: front, Match: "exact", From: new(l.stamp(withheld, front))}))
 	shows(old)
-	must(l.CreateBlock(t.Context(), api.BlockRequest{URL: front, Match: "exact", To: l.stamp(old, front)}))
+	must(l.CreateBlock(t.Context(), api.BlockRequest{URL: front, Match: "exact", To: new(l.stamp(old, front))}))
 	get(t, 200, p+"/").says("last captured", 0).says("no capture to show", 2)
 	must(l.CreateBlock(t.Context(), api.BlockRequest{URL: front, Match: "exact"}))
 	get(t, 200, p+"/").says("Gazette", 0).says("<h3>", 1)
@@ -69,7 +69,7 @@ func TestThePagesOfSitesHaveEachOnceAndNameNoneThatIsBlocked(t *testing.T) {
 	for i := range 120 {
 		table += fmt.Sprintf("http://secret.test/%d\n", i)
 	}
-	must(l.ImportSites(t.Context(), "towns", []byte(table), api.SiteImportQuery{}))
+	must(l.ImportSites(t.Context(), "towns", api.SiteImportQuery{}, []byte(table)))
 	must(l.CreateBlock(t.Context(), api.BlockRequest{URL: "http://secret.test/", Match: "host"}))
 	for _, i := range []int{24, 49, 50} {
 		must(l.CreateBlock(t.Context(), api.BlockRequest{URL: fmt.Sprintf("http://a.test/%03d&x/secret", i), Match: "exact"}))

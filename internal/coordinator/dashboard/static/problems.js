@@ -13,6 +13,29 @@ const roles = { style: "Style sheet", script: "Script", picture: "Picture", font
 const whys = { truncated: "It was cut short", bot_filter: "A bot filter answered", not_the_file: "A page came in its place" };
 const whyOf = (why) => (/^\d+$/.test(why) ? `The site answered ${why}` : whys[why] ?? format.skip(why));
 
+// A list asks only about small crawls, and about one at a time.
+const countedInLists = 2000;
+
+// missingCounts returns a function that gives the id of an ended crawl's last retry, or its own, and the number of files that that lacks.
+// It gives nothing until those have arrived, or if the crawl is large.
+export function missingCounts(arrived, signal) {
+  const known = new Map();
+  let queue = Promise.resolve();
+  async function count(id) {
+    const crawl = await call("GET", path`/v1/crawls/${id}`, { signal });
+    if (crawl.progress.saved > countedInLists || !hasEnded(crawl)) return null;
+    if (crawl.retries) return count(crawl.retries.at(-1));
+    return { id, total: (await call("GET", path`/v1/crawls/${id}/problems?limit=1`, { signal, timeoutMs: patienceMs })).total };
+  }
+  return (id) => {
+    if (!known.has(id)) {
+      known.set(id, null);
+      queue = queue.then(() => count(id)).catch(() => null).then((found) => { if (known.set(id, found) && found?.total) arrived(); });
+    }
+    return known.get(id);
+  };
+}
+
 // problemCard returns an element, and a function that shows a crawl's problems in it. Act runs a button's action.
 export function problemCard(act, signal) {
   const element = h("div");

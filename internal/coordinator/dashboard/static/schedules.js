@@ -89,9 +89,10 @@ export function schedulePage(main, { me, id, signal }) {
           h("div", { class: "actions" },
             may(me, "curator") && [
               s.paused ? mayAddTo(collection, me) && (!s.keep_days || may(me, "admin")) && button("Resume", pause(false), { class: "primary" }) : button("Pause", pause(true)),
-              mayAddTo(collection, me) && [button("Run now", runNow), button("Change", () => change(s))],
+              mayAddTo(collection, me) && [button("Run now", runNow), !s.site && button("Change", () => change(s))],
             ],
-            may(me, "admin") && button("Delete", remove, { class: "danger" }))),
+            may(me, "admin") && !s.site && button("Delete", remove, { class: "danger" }))),
+        s.site && h("p", { class: "hint" }, `It makes the runs of ${s.site === "pages" ? "single pages among the sites" : "a site"} of its collection. To change or end it, edit ${s.site === "pages" ? "those sites" : "that site"} there.`),
         missedRun(s) && h("p", { class: "notice" }, missedRun(s)),
         h("div", { class: "columns" },
           h("div", { class: "stack" },

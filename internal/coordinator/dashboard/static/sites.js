@@ -1,12 +1,13 @@
 // A collection's sites: their list, and adding, changing, removing and crawling one.
 
-import { call, create, mayAddTo, order, path, poll } from "./api.js";
+import { call, create, may, mayAddTo, order, path, poll } from "./api.js";
 import { replaysCollections, showFailure, viewLatest } from "./captures.js";
 import { h, render } from "./dom.js";
 import { settingFields } from "./fields.js";
 import * as format from "./format.js";
 import { dialog, field, row, select } from "./forms.js";
 import { metadataFields, textsOf } from "./metadata.js";
+import { missingCounts } from "./problems.js";
 import { inWords } from "./settings.js";
 import { everyInWords, exportTable, frequencies, importTable, scopeInWords } from "./sitetable.js";
 import { crawlLink, empty, failure, rowAction, stateBadge, table } from "./widgets.js";
@@ -23,6 +24,7 @@ export function sitesOf(collection, { me, tenant }, signal) {
   let cursors = [], page, starting;
   const search = h("input", { type: "search", id: "find-site", placeholder: "Find a site", maxlength: 256, oninput: () => { cursors = []; refresh(); } });
   const finder = h("div", { hidden: true }, h("label", { for: search.id, class: "unseen" }, "Find a site"), search);
+  const missingOf = missingCounts(draw, signal);
   const place = { url, tenant, name: collection.name, changed: () => refresh() };
 
   function crawlNow(site) {
@@ -38,16 +40,16 @@ export function sitesOf(collection, { me, tenant }, signal) {
       h("small", { title: site.url }, site.listed ? "" : "Not listed · ", site.metadata.title && site.url),
       h("small", { dir: "auto", title: textsOf(site.metadata.description).join("\n") }, textsOf(site.metadata.description).join(" ")),
     ] },
-    { label: "Crawls", class: "plan", cell: (site) => [
+    { label: "Crawls", cell: (site) => [
       everyInWords(site.every), site.paused && " (paused)", h("small", {}, scopeInWords(site.scope.kind)), site.next_run_at && h("small", {}, `next on ${format.day(site.next_run_at)}`),
     ] },
-    { label: "Last capture", class: "plan", cell: lastCapture },
+    { label: "Last capture", cell: (site) => lastCapture(site, missingOf) },
     { label: "Actions", class: "tools", cell: (site) => [
       site.last_good_at && replaysCollections(me) && rowAction("View site", titleOf(site), () => viewLatest(me, collection, site.url).catch(showFailure)),
       mayAddTo(collection, me) && [
         rowAction("Crawl now", titleOf(site), () => crawlNow(site)),
         rowAction("Edit", titleOf(site), () => editSite(site, me, place).catch(showFailure)),
-        rowAction("Remove", titleOf(site), () => removeSite(site, place)),
+        may(me, "admin") && rowAction("Remove", titleOf(site), () => removeSite(site, place)),
       ],
     ] },
   ];
@@ -60,7 +62,7 @@ export function sitesOf(collection, { me, tenant }, signal) {
     title.textContent = total > 0 ? format.plural(total, "site") : "Sites";
     finder.hidden = total === 0;
     render(tools,
-      mayAddTo(collection, me) && [button("Add a site", () => editSite(null, me, place).catch(showFailure)), button("Import a table", () => importTable(place))],
+      mayAddTo(collection, me) && [button("Add a site", () => editSite(null, me, place).catch(showFailure)), button("Import a table", () => importTable(place, may(me, "admin")))],
       total > 0 && button("Export the table", () => exportTable(place).catch(showFailure)));
     render(list,
       total === 0 ? h("p", { class: "hint" }, "None yet. A site has its own description, scope and frequency, and the public pages open on the sites.")
@@ -84,12 +86,14 @@ export function sitesOf(collection, { me, tenant }, signal) {
 }
 
 // lastCapture has the date of the last good crawl, and what there is to say about the latest.
-function lastCapture({ last_crawl, last_good_crawl, last_good_at, last_run, state, pages, problems, shared_crawl }) {
+function lastCapture({ last_crawl, last_good_crawl, last_good_at, last_run, state, pages, problems, shared_crawl }, missingOf) {
   const isGood = last_crawl === last_good_crawl;
+  const missing = last_good_crawl && isGood && !shared_crawl && missingOf(last_good_crawl);
   return [
     last_good_at ? crawlLink(last_good_crawl, format.day(last_good_at)) : "None yet",
     last_crawl && (isGood ? !shared_crawl && h("small", {}, format.plural(pages, "URL"))
       : h("div", {}, crawlLink(last_crawl, stateBadge({ state, seed_saved: false, progress: { saved: pages } })))),
+    missing?.total > 0 && h("small", {}, crawlLink(missing.id, h("span", { class: "short" }, format.plural(missing.total, "missing file")))),
     problems.length > 0 && h("small", { class: "warned", title: problems.map(format.warning).join("\n") }, format.plural(problems.length, "warning"), shared_crawl && ", shared"),
     last_run && last_run.outcome !== "made" && h("small", { class: "warned", title: inWords(last_run.detail) }, `last run ${last_run.outcome}`),
   ];
@@ -118,7 +122,8 @@ async function editSite(site, me, { url, tenant, changed }) {
     const own = read.changes((each) => ({ url: each.text("url"), every: each.text("every"), listed: each.checked("listed"), paused: each.checked("paused") }));
     const { metadata_was, ...described } = metadata.changes();
     const body = await settings.changes({ ...own, ...described });
-    await (site ? order("PATCH", url + path`/${site.id}`, { body: { ...body, metadata_was }, tenant }) : create(url, { body, tenant }));
+    const was = site && { metadata_was, include_was: body.scope?.include && (site.scope.include ?? []), exclude_was: body.scope?.exclude && (site.scope.exclude ?? []) };
+    await (site ? order("PATCH", url + path`/${site.id}`, { body: { ...body, ...was }, tenant }) : create(url, { body, tenant }));
     changed();
   }
   dialog({ title: site ? "Edit this site" : "Add a site", verb: site ? "Save" : "Add the site", submit },

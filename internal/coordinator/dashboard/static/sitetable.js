@@ -24,7 +24,7 @@ export async function exportTable({ url, tenant, name }) {
   setTimeout(() => URL.revokeObjectURL(href), patienceMs);
 }
 
-export function importTable({ url, tenant, changed }) {
+export function importTable({ url, tenant, changed }, mayRemove) {
   const file = h("input", { type: "file", name: "table", required: true, accept: ".csv,.tsv,.txt,text/csv", onchange: look });
   const removes = h("input", { type: "checkbox", name: "others", onchange: look });
   const result = h("div", { class: "stack", role: "status" });
@@ -56,7 +56,7 @@ export function importTable({ url, tenant, changed }) {
   }
   dialog({ title: "Import a table of sites", verb: "Import the table", submit },
     row(field("A table as CSV", file, "Its first line names the columns, such as URL, Title, Description, Scope and Frequency. Archive-It’s words work too. Nothing changes until you have seen the preview.")),
-    field("Remove the sites that the table lacks", removes, "Their captures stay."),
+    mayRemove && field("Remove the sites that the table lacks", removes, "Their captures stay."),
     result);
 }
 
