@@ -239,17 +239,40 @@ func TestCrawlsThatAreHandedOverAtOnceDoNotSwampTheirHeir(t *testing.T) {
 			}
 			steps.Wait()
 			got := len(must(c.ledgers[1].Watch(c.ctx, &wire.WatchRequest{Lease: "heir"})).Changed)
-			var breach error
-			if got > room {
-				breach = fmt.Errorf("a worker with room for %d crawls got %d", room, got)
-			}
-			if gap == 0 {
-				knownbug.MayShow(t, "2821", breach)
-			} else if got != room {
-				c.Errorf("one by one, a worker with room for %d crawls got %d", room, got)
+			if got != room {
+				c.Errorf("released %v apart, a worker with room for %d crawls got %d", gap, room, got)
 			}
 		})
 	}
+}
+
+func TestHandOversAtTwoCoordinatorsDoNotSwampTheirHeir(t *testing.T) {
+	const crawls, room = 90, 15
+	simulate(t, options{}, func(c *cluster) {
+		w := c.join("w1")
+		for range crawls {
+			c.submit("library")
+		}
+		held := must(c.ledgers[1].Watch(c.ctx, &wire.WatchRequest{Lease: w.id})).Changed
+		heir := renewal("heir", true)
+		heir.Lease.MaxCrawls = room * 2 / 3
+		must(c.ledgers[1].Renew(c.ctx, heir))
+		must(c.ledgers[0].Renew(c.ctx, heir))
+		var steps sync.WaitGroup
+		for i, a := range held {
+			release := &wire.CommitRequest{Lease: w.id, Commits: []*wire.Commit{ending(advance(a, 1, 1), wire.Ending_RELEASE)}}
+			steps.Go(func() { must(c.ledgers[i%2].Commit(c.ctx, release)) })
+		}
+		steps.Wait()
+		got := len(must(c.ledgers[1].Watch(c.ctx, &wire.WatchRequest{Lease: "heir"})).Changed)
+		var breach error
+		if got > 2*room {
+			c.Errorf("two coordinators gave %d crawls to a worker with room for %d", got, room)
+		} else if got > room {
+			breach = fmt.Errorf("a worker with room for %d crawls got %d", room, got)
+		}
+		knownbug.MayShow(t, "2821", breach)
+	})
 }
 
 func TestWatchReturnsAsSoonAsThereIsNews(t *testing.T) {

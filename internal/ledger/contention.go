@@ -21,7 +21,8 @@ var errContended = fmt.Errorf("%w: what the decision rests on keeps changing", E
 
 func (l *Ledger) env() rules.Env {
 	return rules.Env{
-		Now: time.Now(), ClockLead: l.clock.lead(), Random: l.random, Loads: *l.loads.Load(), StoreCapacity: l.StoreCapacity(), CapacityIsGiven: l.givenCapacity > 0,
+		Now: time.Now(), ClockLead: l.clock.lead(), Random: l.random, Loads: *l.loads.Load(), Heirs: &l.heirs,
+		StoreCapacity: l.StoreCapacity(), CapacityIsGiven: l.givenCapacity > 0,
 	}
 }
 

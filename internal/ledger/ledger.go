@@ -113,6 +113,7 @@ type Ledger struct {
 	applicants    chan *applicant
 	random        *rand.Rand
 	loads         atomic.Pointer[map[string]float64]
+	heirs         rules.Heirs
 	capacity      atomic.Int64 // an estimate
 	givenCapacity int64
 	backup        atomic.Pointer[backup] // nil in tests that have none

@@ -104,6 +104,9 @@ func (l *Ledger) Commit(ctx context.Context, request *wire.CommitRequest) (*wire
 			return nil, fmt.Errorf("%w: two commits for crawl %s", ErrMalformed, commit.Crawl)
 		}
 		named[commit.Crawl] = true
+		if commit.Ending != wire.Ending_KEEP {
+			defer l.heirs.Forget(commit.Crawl)
+		}
 	}
 	results := make([]*wire.CommitResult, len(request.Commits))
 	var parts errgroup.Group

@@ -10,6 +10,6 @@ Status: mended
 
 **Fix.** Those two commits renew no lease. No worker relied on that, since its permit counts only from its own renewals. The same worker now holds nothing after 1.5 s.
 
-**Cost.** Releases that are decided together do not see each other's choice of worker. Most go to their standbys, which are drawn at random: the three other workers ended with 822, 798 and 783 crawls.
+**Cost.** Releases that were decided together did not see each other's choice of worker, until [2821](2821-hand-overs-overfill-a-worker.md) was mended. Most go to their standbys, which are drawn at random: the three other workers ended with 822, 798 and 783 crawls.
 
 **Test.** `TestAWorkerHandsOverManyCrawlsAtOnceAndTheyAreSpread` in `internal/ledger`.

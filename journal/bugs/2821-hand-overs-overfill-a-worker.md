@@ -1,7 +1,7 @@
 # 2821. Crawls that are handed over at once overfill a worker
 
-Status: open
-Still wrong: A worker can be given more crawls than its memory allows.
+Status: partly mended
+Still wrong: Workers that stop at the same moment, and call different coordinators, can each fill the same room.
 
 **Found by** an independent check of the mend of 2782, in the ledger's simulation. It shows without that mend too.
 
@@ -9,6 +9,8 @@ Still wrong: A worker can be given more crawls than its memory allows.
 
 **Cause.** Each release is a decision of its own, and `hasRoom` counts only the crawls that have landed and those of the same decision.
 
-**Fix.** None yet. A coordinator could count the placements that it has under way, or the worker could send its releases in one request.
+**Fix.** A coordinator counts the hand-overs that it has decided and that have not landed (`rules.Heirs`). A crawl for which no worker has room waits without a holder, as it does when crawls are released one by one. See [341](../341-three-narrower-gaps.md).
 
-**Test.** `TestCrawlsThatAreHandedOverAtOnceDoNotSwampTheirHeir` in `internal/ledger` may show it.
+Coordinators do not know of each other's decisions until those have landed.
+
+**Test.** `TestCrawlsThatAreHandedOverAtOnceDoNotSwampTheirHeir` in `internal/ledger`. `TestHandOversAtTwoCoordinatorsDoNotSwampTheirHeir` may show what is left.

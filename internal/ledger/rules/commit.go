@@ -139,7 +139,7 @@ func (s *Workers) endHolding(t *Tx, c *crawlState, head *wire.Head, holder *leas
 	case commit.Ending == wire.Ending_RELEASE && commit.Split && c.maySplit() && len(head.Position.GetLog()) > 0 && holder.cell() == nil:
 		s.split(t, c, head, s.successor(t, head, holder, commit.Successor))
 	case commit.Ending == wire.Ending_RELEASE || commit.Version != s.version(c) || c.isPart() && commit.Ending == wire.Ending_FINISH:
-		s.handOver(t, head, s.successor(t, head, holder, commit.Successor))
+		s.handOver(t, head, s.heirOf(t, c.id, head, holder, commit.Successor))
 		t.put(keyHead+c.id, head)
 	default:
 		head.Standby, head.Copies = "", nil

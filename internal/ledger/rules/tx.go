@@ -24,6 +24,8 @@ type Env struct {
 	// Loads are the leader's latest figures, by lease: from 0 for an idle worker to 1 for one that is full, or math.MaxFloat64 for
 	// one that the store fails, or infinite for one that cannot fetch.
 	Loads map[string]float64
+	// Heirs may be nil.
+	Heirs *Heirs
 	// StoreCapacity is the room that the store has for all archives, in bytes. Zero means that it is not known.
 	StoreCapacity int64
 	// CapacityIsGiven tells the operator's figure from an estimate.
