@@ -1,14 +1,12 @@
 package faulttest
 
 import (
-	"fmt"
 	"net/http"
 	"testing"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 	"github.com/harborlight/fairshare/internal/wire/rpc/rpctest"
 	"github.com/harborlight/fairshare/internal/wire/timing"
@@ -140,12 +138,10 @@ func TestNoLimitIsConfirmedBeforeBorrowersHaveHeard(t *testing.T) {
 			r.sleep(3 * second)
 			confirmed := set()
 			r.sleep(limitedRest)
-			var breach error
 			if n := r.startsAt(host, confirmed, confirmed+limitedRest); n > 2 {
-				breach = fmt.Errorf("%s got %d requests in the %v after the limit was confirmed", host, n, limitedRest)
+				r.breach("%s got %d requests in the %v after the limit was confirmed", host, n, limitedRest)
 			}
-			knownbug.MayShow(t, "2820", breach)
-			r.expectLimit(host, confirmed+timing.BorrowerStopsAfter)
+			r.expectLimit(host, confirmed)
 		})
 	})
 }

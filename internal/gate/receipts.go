@@ -28,6 +28,9 @@ type Receipts struct {
 	Gate *Gate
 	Name string // as for SetHostPolicy
 
+	// Partitions are those that had grants, once Complete is true.
+	Partitions []string
+
 	listed  bool
 	missing []*claim
 }
@@ -41,6 +44,13 @@ func (r *Receipts) Complete() bool {
 			}
 		}
 		r.listed, r.missing = true, r.Gate.claimsOn(r.Gate.hostsNamed(r.Name))
+		for _, c := range r.missing {
+			if c.granted || c.exclusive {
+				r.Partitions = append(r.Partitions, c.table.partition)
+			}
+		}
+		slices.Sort(r.Partitions)
+		r.Partitions = slices.Compact(r.Partitions)
 	}
 	r.missing = slices.DeleteFunc(r.missing, func(c *claim) bool {
 		return c.policyNews == delivered || !c.live() || !c.granted && !c.exclusive || c.table.session == nil

@@ -66,6 +66,19 @@ func (p *Partition) Obeys(version int64) bool {
 	return p.departure.closed || p.version >= version
 }
 
+// HasUnheardRecalls reports whether a borrower may still begin requests of a visit that has been recalled.
+// A borrower confirms a reply by its next request.
+func (p *Partition) HasUnheardRecalls() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, l := range p.lender.loans {
+		if len(l.visits) > 0 && len(l.recalled)+len(l.reply.GetRecalled()) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // Exchange takes a borrower's results and ended visits, and answers with new visits. The holder's lease
 // is certain to last for leaseLeft, and no visit may outlast it.
 func (p *Partition) Exchange(now time.Time, request *wire.ExchangeRequest, leaseLeft time.Duration) *wire.ExchangeReply {

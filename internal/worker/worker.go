@@ -380,7 +380,9 @@ func (l *lender) AwaitVisit(ctx context.Context, request *rpc.AwaitVisitRequest)
 }
 
 func (l *lender) AwaitOrders(ctx context.Context, request *rpc.AwaitOrdersRequest) (*rpc.AwaitOrdersReply, error) {
-	if crawls := l.crawls.Load(); crawls != nil {
+	if crawls := l.crawls.Load(); crawls != nil && request.Recalls {
+		return &rpc.AwaitOrdersReply{}, crawls.AwaitRecalls(ctx, request.Crawl)
+	} else if crawls != nil {
 		return &rpc.AwaitOrdersReply{}, crawls.AwaitVersion(ctx, request.Crawl, request.Version)
 	}
 	return &rpc.AwaitOrdersReply{}, nil

@@ -1,7 +1,6 @@
 # 2820. A host's limit is confirmed before a crawl's borrowers have heard of it
 
-Status: open
-Still wrong: For up to 1.5 s after the answer, borrowers begin requests at the old pace.
+Status: mended
 
 **Found by** an independent check of the mend of [2800](2800-limit-confirmed-during-a-ride.md), in simulated time.
 
@@ -9,6 +8,8 @@ Still wrong: For up to 1.5 s after the answer, borrowers begin requests at the o
 
 **Cause.** The gate takes the holder's next call for its receipt. The holder has by then recalled the turns that it lent, but their borrowers may not have heard. A borrower that hears nothing stops after `timing.BorrowerStopsAfter`. A tenant's limit waits for borrowers too.
 
-**Fix.** None yet. The receipt would have to wait until the recalled turns have ended, or their borrowers have heard.
+**Fix.** The leader names the partitions that had grants. The coordinator then asks each holder, which answers once its borrowers have confirmed all recalls. Without that answer the coordinator waits for `timing.BorrowerStopsAfter`. See [341](../341-three-narrower-gaps.md).
 
-**Test.** `TestNoLimitIsConfirmedBeforeBorrowersHaveHeard` in `internal/faulttest` may show it. It also checks that the limit holds from 1.5 s after the answer.
+**Cost.** One call to the holder of each such partition, and up to 1.5 s.
+
+**Test.** `TestNoLimitIsConfirmedBeforeBorrowersHaveHeard` in `internal/faulttest`.

@@ -257,13 +257,13 @@ func (k *gatekeeper) updatePolicies() <-chan struct{} {
 	return changed
 }
 
-// awaitPolicy returns once the workers have heard what the ledger now says of a host or a wildcard. See gate.Receipts.
-func (k *gatekeeper) awaitPolicy(ctx context.Context, name string) error {
+// awaitPolicy returns once the holders have heard what the ledger now says of a host or a wildcard. See gate.Receipts.
+func (k *gatekeeper) awaitPolicy(ctx context.Context, name string) (partitions []string, _ error) {
 	if err := k.ledger.Sync(ctx, ledger.Latest); err != nil {
-		return err
+		return nil, err
 	}
 	if _, epoch := ledger.View2(k.ledger, (*rules.Workers).Leader); epoch != k.term.Epoch { // A later gate may have made grants.
-		return ledger.ErrDeposed
+		return nil, ledger.ErrDeposed
 	}
 	k.updatePolicies()
 	receipts := gate.Receipts{Gate: k.gate, Name: name}
@@ -272,14 +272,14 @@ func (k *gatekeeper) awaitPolicy(ctx context.Context, name string) error {
 		complete := receipts.Complete()
 		k.mu.Unlock()
 		if complete {
-			return nil
+			return receipts.Partitions, nil
 		}
 		select {
 		case <-time.After(receiptPoll):
 		case <-k.ended:
-			return ledger.ErrDeposed
+			return nil, ledger.ErrDeposed
 		case <-ctx.Done():
-			return ctx.Err()
+			return nil, ctx.Err()
 		}
 	}
 }

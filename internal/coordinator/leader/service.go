@@ -137,7 +137,8 @@ func (s *Service) AwaitPolicy(ctx context.Context, request *rpc.AwaitPolicyReque
 	if l == nil {
 		return nil, errNotLeader
 	}
-	return orUnavailable(&rpc.AwaitPolicyReply{}, l.gate.awaitPolicy(ctx, request.Name))
+	partitions, err := l.gate.awaitPolicy(ctx, request.Name)
+	return orUnavailable(&rpc.AwaitPolicyReply{Partitions: partitions}, err)
 }
 
 // Hold implements rpc.LeaderServer.

@@ -106,6 +106,7 @@ type AwaitOrdersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Crawl         string                 `protobuf:"bytes,1,opt,name=crawl,proto3" json:"crawl,omitempty"`
 	Version       int64                  `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"` // of the assignment that has the change
+	Recalls       bool                   `protobuf:"varint,3,opt,name=recalls,proto3" json:"recalls,omitempty"` // the change came from the gate, and has no version: wait until the borrowers know of all recalls
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +153,13 @@ func (x *AwaitOrdersRequest) GetVersion() int64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *AwaitOrdersRequest) GetRecalls() bool {
+	if x != nil {
+		return x.Recalls
+	}
+	return false
 }
 
 type AwaitOrdersReply struct {
@@ -236,6 +244,7 @@ func (x *AwaitPolicyRequest) GetName() string {
 
 type AwaitPolicyReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partitions    []string               `protobuf:"bytes,1,rep,name=partitions,proto3" json:"partitions,omitempty"` // that had grants. They have recalled their turns, but their borrowers may not have heard
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,6 +277,13 @@ func (x *AwaitPolicyReply) ProtoReflect() protoreflect.Message {
 // Deprecated: Use AwaitPolicyReply.ProtoReflect.Descriptor instead.
 func (*AwaitPolicyReply) Descriptor() ([]byte, []int) {
 	return file_rpc_services_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AwaitPolicyReply) GetPartitions() []string {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
 }
 
 type AwaitGateRequest struct {
@@ -1192,14 +1208,18 @@ const file_rpc_services_proto_rawDesc = "" +
 	"root.proto\x1a\fsearch.proto\x1a\vshare.proto\x1a\rstandby.proto\x1a\fupkeep.proto\x1a\vvisit.proto\")\n" +
 	"\x11AwaitVisitRequest\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\"\x11\n" +
-	"\x0fAwaitVisitReply\"D\n" +
+	"\x0fAwaitVisitReply\"^\n" +
 	"\x12AwaitOrdersRequest\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x03R\aversion\"\x12\n" +
+	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x18\n" +
+	"\arecalls\x18\x03 \x01(\bR\arecalls\"\x12\n" +
 	"\x10AwaitOrdersReply\"(\n" +
 	"\x12AwaitPolicyRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x12\n" +
-	"\x10AwaitPolicyReply\"(\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"2\n" +
+	"\x10AwaitPolicyReply\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\x01 \x03(\tR\n" +
+	"partitions\"(\n" +
 	"\x10AwaitGateRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\"(\n" +
 	"\x0eAwaitGateReply\x12\x16\n" +

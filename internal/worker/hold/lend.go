@@ -77,11 +77,22 @@ func (c *Crawls) AwaitVisit(ctx context.Context, crawl string) {
 // a version of a crawl's assignment forbids. Assignments come from the ledger alone, but a holder
 // that learns here that it has missed one stops until it has it.
 func (c *Crawls) AwaitVersion(ctx context.Context, crawl string, version int64) error {
-	behind := func(h *holder) bool {
+	return c.awaitHolders(ctx, crawl, func(h *holder) bool {
 		h.expect(version)
 		p := h.partition.Load()
 		return p == nil || !p.Obeys(version)
-	}
+	})
+}
+
+// AwaitRecalls returns once a crawl's borrowers have heard of every visit that has been recalled.
+func (c *Crawls) AwaitRecalls(ctx context.Context, crawl string) error {
+	return c.awaitHolders(ctx, crawl, func(h *holder) bool {
+		p := h.partition.Load()
+		return p != nil && p.HasUnheardRecalls()
+	})
+}
+
+func (c *Crawls) awaitHolders(ctx context.Context, crawl string, behind func(*holder) bool) error {
 	for slices.ContainsFunc(c.holdersOf(crawl), behind) {
 		if !wait.Sleep(ctx, pollInterval) {
 			return ctx.Err()

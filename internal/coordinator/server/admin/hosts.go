@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
@@ -139,10 +141,30 @@ func (s *Service) workersKnow(ctx context.Context, host string) bool {
 	if address == "" {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, timing.AwaitHolderFor) // The leader may have frozen.
+	asking, cancel := context.WithTimeout(ctx, timing.AwaitHolderFor) // The leader may have frozen.
 	defer cancel()
-	_, err := rpc.NewLeaderClient(s.cfg.Network.Conn(address)).AwaitPolicy(ctx, &rpc.AwaitPolicyRequest{Name: host})
-	return err == nil
+	reply, err := rpc.NewLeaderClient(s.cfg.Network.Conn(address)).AwaitPolicy(asking, &rpc.AwaitPolicyRequest{Name: host})
+	return err == nil && s.borrowersKnow(ctx, reply.Partitions)
+}
+
+// borrowersKnow waits until the holders of some partitions say that their borrowers have heard of all recalls.
+// Without that word it waits until a borrower that has not heard must have stopped. It is false only if ctx ends.
+func (s *Service) borrowersKnow(ctx context.Context, partitions []string) bool {
+	stopped := time.Now().Add(timing.BorrowerStopsAfter)
+	asking, cancel := context.WithDeadline(ctx, stopped)
+	defer cancel()
+	var calls errgroup.Group
+	for _, id := range partitions {
+		calls.Go(func() error {
+			holder := ledger.Ask(s.cfg.Ledger, (*rules.Crawls).Holding, id).Address
+			if holder == "" {
+				return ledger.ErrUnavailable
+			}
+			_, err := rpc.NewLenderClient(s.cfg.Network.Conn(holder)).AwaitOrders(asking, &rpc.AwaitOrdersRequest{Crawl: id, Recalls: true})
+			return err
+		})
+	}
+	return calls.Wait() == nil || wait.Sleep(ctx, time.Until(stopped))
 }
 
 func storedHost(r api.HostRequest) (*wire.HostRecord, error) {
