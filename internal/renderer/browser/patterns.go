@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"net/url"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -32,7 +33,7 @@ var (
 // So after action=list&page=2, action=list&page=3 fits, and action=count&page=3 does not.
 type pattern struct {
 	words  map[string]bool
-	values map[string]int // how many of the words were first seen in each place
+	values map[string][]string // by place, the latest words that were new there, up to cursorValues
 }
 
 // wordsOf yields a call's words, each after its place.
@@ -55,7 +56,7 @@ func wordsOf(call Miss) func(yield func(place, word string) bool) {
 }
 
 func (p pattern) allows(place, word string) bool {
-	return p.words[word] || p.values[place] == cursorValues
+	return p.words[word] || len(p.values[place]) == cursorValues
 }
 
 func (p pattern) fits(call Miss) bool {
@@ -75,17 +76,22 @@ type patterns[Kind comparable] struct {
 
 func (ps *patterns[Kind]) learn(kind Kind, call Miss) {
 	for place, word := range wordsOf(call) {
-		if ps.byKind[kind].allows(place, word) || ps.words == maxPatternWords {
+		if p := ps.byKind[kind]; p.words[word] || slices.Contains(p.values[place], word) {
+			continue
+		} else if p.allows(place, word) {
+			p.values[place] = append(slices.Clip(p.values[place][1:]), word)
+			continue
+		} else if ps.words == maxPatternWords {
 			continue
 		}
 		if ps.byKind == nil {
 			ps.byKind = map[Kind]pattern{}
 		}
 		if ps.byKind[kind].words == nil {
-			ps.byKind[kind] = pattern{map[string]bool{}, map[string]int{}}
+			ps.byKind[kind] = pattern{map[string]bool{}, map[string][]string{}}
 		}
 		ps.byKind[kind].words[word] = true
-		ps.byKind[kind].values[place]++
+		ps.byKind[kind].values[place] = append(ps.byKind[kind].values[place], word)
 		ps.words++
 	}
 }

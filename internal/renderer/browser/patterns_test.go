@@ -71,12 +71,13 @@ func TestReadsAreSentAndACounterIsNotAlthoughAllDifferOnlyInADigest(t *testing.T
 		read = id => post(id).then(r => add('<a style="display:block" href=/item/' + id + '>' + r.title + '</a>')),
 		reads = () => read('9f86d0').then(() => read('2c26b4')).then(() => read('fcde2b')), atOnce = () => ['9f86d0', '2c26b4', 'fcde2b'].map(read);`
 	for name, script := range map[string]string{
-		"after the reads":         `reads().then(() => post('a777b'))`,
-		"before the reads":        `post('a777b').then(reads, reads)`,
-		"first of four at once":   `post('a777b'), atOnce()`,
-		"last of four at once":    `atOnce(), post('a777b')`,
-		"that data names":         `get('/names.json').then(names => reads().then(() => post(names.count)))`,
-		"in a script that's kept": `document.write('<script src=/count.js><\/script>'); reads().then(() => count())`,
+		"after the reads":          `reads().then(() => post('a777b'))`,
+		"before the reads":         `post('a777b').then(reads, reads)`,
+		"first of four at once":    `post('a777b'), atOnce()`,
+		"last of four at once":     `atOnce(), post('a777b')`,
+		"whose digest is computed": `reads().then(() => post('a7' + '77b'))`,
+		"that data names":          `get('/names.json').then(names => reads().then(() => post(names.count)))`,
+		"in a script that's kept":  `document.write('<script src=/count.js><\/script>'); reads().then(() => count())`,
 	} {
 		s := scripted(tools + script)
 		s.live[home+"names.json"] = ok("application/json", `{"count": "a777b"}`)
@@ -136,12 +137,12 @@ func TestAListWhoseCursorIsNoNumberTakesFewLoads(t *testing.T) {
 	}
 }
 
-func TestACounterIsNotSentIfItsDigestIsComputed(t *testing.T) {
+func TestACounterIsNotSentIfAllDigestsAreComputed(t *testing.T) {
 	t.Parallel()
 	b := start(t, roomy)
 	s := scripted(`const post = id => fetch('/api', {method: 'POST', body: JSON.stringify({id, page: 1})}).then(r => r.json());
 		const read = id => post(id).then(r => add('<a style="display:block" href=/item/' + id + '>' + r.title + '</a>'));
-		read('9f86d0').then(() => read('2c26b4')).then(() => read('fcde2b')).then(() => post('a7' + '77b'))`)
+		read('9f8' + '6d0').then(() => read('2c2' + '6b4')).then(() => read('fcd' + 'e2b')).then(() => post('a7' + '77b'))`)
 	var got Result
 	for loads := 0; loads == 0 || len(got.Missed) > 0 && loads < maxLoads; loads++ {
 		got = s.renderOnce(t, b, Page{Clicks: crawl.ClicksSafe, Posts: crawl.PostsReads})

@@ -2,6 +2,7 @@ package browser
 
 // This file tells a cursor from the name of an operation, although both may be digests in the same place of a POST.
 // A list gets its cursors from its own answers, or computes them. A name is written in the page, its scripts or their data.
+// So a written word is no cursor, and a place that has had only written words is a place for names, wherever its next word comes from.
 
 import (
 	"bytes"
@@ -39,15 +40,16 @@ func (w *written) add(name string, body []byte) {
 // isNextBatch reports whether a call that must pass a tripwire differs from those that have passed only in numbers or a cursor.
 func (r *requests) isNextBatch(ctx context.Context, res *resource) (fits bool) {
 	var cursors []string
+	var before [][]string // for each of those, the latest words in its place
 	r.locked(func() {
 		if res.wire == "" {
 			return
 		}
 		proven := r.proven.byKind[kindOfPost(res.Miss)]
 		fits = proven.fits(res.Miss)
-		for _, word := range wordsOf(res.Miss) {
+		for place, word := range wordsOf(res.Miss) {
 			if fits && !proven.words[word] && len(cursors) < maxSoughtWords {
-				cursors = append(cursors, word)
+				cursors, before = append(cursors, word), append(before, proven.values[place])
 			}
 		}
 	})
@@ -57,9 +59,13 @@ func (r *requests) isNextBatch(ctx context.Context, res *resource) (fits bool) {
 	r.readCachedScripts(ctx)
 	var bodies [][]byte
 	r.locked(func() { bodies = r.written.bodies })
-	return !slices.ContainsFunc(cursors, func(word string) bool {
+	isWritten := func(word string) bool {
 		return slices.ContainsFunc(bodies, func(body []byte) bool { return bytes.Contains(body, []byte(word)) })
-	})
+	}
+	areNames := func(words []string) bool {
+		return !slices.ContainsFunc(words, func(word string) bool { return !isWritten(word) })
+	}
+	return !slices.ContainsFunc(cursors, isWritten) && !slices.ContainsFunc(before, areNames)
 }
 
 // readCachedScripts adds the scripts that the page has got from its window's cache, without a request.
