@@ -13,7 +13,6 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // A sessionSite gives each newcomer an id. Its front page links to twelve articles and to /search, which links to /result.
@@ -80,7 +79,7 @@ func crawlSessionSite(t *testing.T, change func(path, text string, seen []string
 	return s, done.Warnings
 }
 
-func TestATeaserOrALoneNoticeWarnsAndTheAdviceGetsThePage(t *testing.T) {
+func TestAllCookiesGetThePagesBehindATeaserOrALoneNotice(t *testing.T) {
 	t.Parallel()
 	for name, change := range map[string]func(path, text string, seen []string) string{
 		"teasers": func(path, text string, seen []string) string {
@@ -99,11 +98,9 @@ func TestATeaserOrALoneNoticeWarnsAndTheAdviceGetsThePage(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			request := localtest.Hasty("http://a.test/")
-			var breach error
-			if s, warnings := crawlSessionSite(t, change, request); s.wrong > 0 && len(warnings) == 0 {
-				breach = fmt.Errorf("%d pages are wrong, and the crawl does not warn", s.wrong)
+			if s, _ := crawlSessionSite(t, change, request); s.wrong == 0 {
+				t.Error("by default no page is wrong, so docs/limits.md is out of date")
 			}
-			knownbug.Shows(t, "2645", breach)
 			request.Cookies = new(crawl.CookiesAll)
 			if s, warnings := crawlSessionSite(t, change, request); s.wrong+s.heads+len(warnings) > 0 {
 				t.Errorf("with all cookies %d pages are wrong after %d HEADs, and the crawl warns %+v", s.wrong, s.heads, warnings)
