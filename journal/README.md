@@ -255,6 +255,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 286 | [A jury of workers](286-a-jury-of-workers.md) |
 | 302 | [The inventory after a ride](302-the-inventory-after-a-ride.md) |
 | 318 | [Limits wait for workers](318-limits-wait-for-workers.md) |
+| 341 | [Borrowers' receipts, heirs, and a place for names](341-three-narrower-gaps.md) |
 | 251 | [Provisional grants and lanes, checked from outside](251-politeness-from-outside.md) |
 | 250 | [Format 13, timed](250-format-13-timed.md) |
 | 260 | [The root of a divided crawl adopts its parts' commits](260-a-root-that-adopts.md) |
@@ -270,6 +271,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 370 | [Where the time goes](370-where-the-time-goes.md) |
 | 275 | [A backlog keeps claims](275-a-backlog-keeps-claims.md) |
 | 293 | [A record of the links and embeds that scripts add](293-what-else-scripts-add.md) |
+| 342 | [A backlog names the crawls that were moved in](342-a-backlog-names-its-arrivals.md) |
 | 281 | [Changes are worked out when they are asked for](281-changes-are-never-stored.md) |
 | 300 | [An independent check of changes](300-a-check-of-changes.md) |
 | 294 | [Connections are kept by HTTP/2](294-keep-connections-by-http2.md) |

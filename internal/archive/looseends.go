@@ -4,12 +4,14 @@ package archive
 // A watch needs their feeds in each run. It needs the others only of a crawl that its backlog does not have.
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
 // maxCutPages bounds the pages of a cut crawl whose links are taken up. They are its last, since the links of the first are fetched first.
@@ -22,8 +24,9 @@ type LooseEnds struct {
 	Created time.Time
 	Mended  []string // the crawls from which it has taken something up
 
-	files  uint64 // the digest of their indexes, which changes when the crawl is thinned
-	bySeed map[int64]*Ends
+	files    uint64 // the digest of their indexes, which changes when the crawl is thinned
+	bySeed   map[int64]*Ends
+	byDomain map[string]*Ends // the same pages and failures, by the registered domain of their PageOf
 }
 
 // Ends are the loose ends under one seed, as encoded entries, the last first.
@@ -52,7 +55,7 @@ func (x *Index) LooseEnds(ctx context.Context, id string, source Source, pace fu
 	if known && l.files == files {
 		return l, nil
 	}
-	l = &LooseEnds{files: files, Coverage: m.Coverage(), Crawl: m.Crawl, Created: m.Created, bySeed: map[int64]*Ends{}}
+	l = &LooseEnds{files: files, Coverage: m.Coverage(), Crawl: m.Crawl, Created: m.Created, bySeed: map[int64]*Ends{}, byDomain: map[string]*Ends{}}
 	for _, need := range m.Head.GetPosition().GetNeeds() {
 		if need.Mends {
 			l.Mended = append(l.Mended, need.Crawl)
@@ -71,7 +74,7 @@ func (x *Index) LooseEnds(ctx context.Context, id string, source Source, pace fu
 			break
 		}
 	}
-	x.cache.Put(looseEndsKey(l.Crawl), l, s.bytes+int64(1024+64*len(l.Mended)+160*len(l.bySeed)))
+	x.cache.Put(looseEndsKey(l.Crawl), l, s.bytes+int64(1024+64*len(l.Mended)+160*(len(l.bySeed)+len(l.byDomain))))
 	return l, nil
 }
 
@@ -99,23 +102,28 @@ func (s *endsSearch) add(ctx context.Context, row string) error {
 		s.bySeed[e.Seed] = new(Ends)
 	}
 	ends, isSeed := s.bySeed[e.Seed], crawl.Entry{Path: e.Hops}.IsSeed()
-	keep := func(rows *[]string, count *int, most int, row string) {
+	keep := func(rows *[]string, count *int, most int, row string) bool {
 		if *count++; *count <= most {
-			*rows, s.bytes = append(*rows, strings.Clone(row)), s.bytes+int64(len(row))+32
+			*rows, s.bytes = append(*rows, strings.Clone(row)), s.bytes+int64(len(row))+64
 		}
+		return *count <= most
 	}
 	defer func() {
 		if ends.isEmpty() {
 			delete(s.bySeed, e.Seed)
 		}
 	}()
-	if s.Cut && !e.IsError() && (!e.IsEmbed() || e.IsHTML()) {
-		keep(&ends.Pages, &s.pages, maxCutPages, row)
+	if s.Cut && !e.IsError() && (!e.IsEmbed() || e.IsHTML()) && keep(&ends.Pages, &s.pages, maxCutPages, row) {
+		at := s.endsAt(&e)
+		at.Pages = append(at.Pages, ends.Pages[len(ends.Pages)-1])
 	}
 	switch {
 	case isSeed:
 	case IsWorthAnotherTry(&e):
-		keep(&ends.Failed, &s.failed, maxCutPages, row)
+		if keep(&ends.Failed, &s.failed, maxCutPages, row) {
+			at := s.endsAt(&e)
+			at.Failed = append(at.Failed, ends.Failed[len(ends.Failed)-1])
+		}
 	case e.IsEmbed():
 	case e.Kind == index.KindList && s.lists < maxLeftovers:
 		link, isInner, err := s.view.innerLink(ctx, e)
@@ -127,6 +135,27 @@ func (s *endsSearch) add(ctx context.Context, row string) error {
 	}
 	return nil
 }
+
+func (s *endsSearch) endsAt(e *index.Entry) *Ends {
+	domain := domainOf(PageOf(e))
+	if s.byDomain[domain] == nil {
+		s.byDomain[strings.Clone(domain)] = new(Ends)
+	}
+	return s.byDomain[domain]
+}
+
+// PageOf returns an entry's URL, or for an embed the URL that has named it.
+func PageOf(e *index.Entry) string {
+	if e.IsEmbed() {
+		return e.Via
+	}
+	return e.URL
+}
+
+func domainOf(url string) string { return crawl.RegisteredDomain(weburl.Host(url)) }
+
+// Beside returns the pages and failures at a URL's registered domain, under whichever seed.
+func (l *LooseEnds) Beside(url string) Ends { return *cmp.Or(l.byDomain[domainOf(url)], new(Ends)) }
 
 func (e *Ends) isEmpty() bool { return len(e.Pages)+len(e.Failed)+len(e.Lists) == 0 }
 

@@ -5,6 +5,7 @@ package faulttest
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -216,32 +217,83 @@ func TestLinksThatASeedsScriptWroteOutlastTheLossOfEveryCopyOfTheBacklog(t *test
 	})
 }
 
+// cutAtArchive returns an outlet, and an ended crawl that has left most articles pending. Nothing links to those any more.
+func (n *newsroom) cutAtArchive(settings string) (*outlet, api.Crawl) {
+	o := n.openWithSection(0)
+	n.links(o, "/", "/archive")
+	n.links(o, "/archive", stories(1, 20)...)
+	var c api.Crawl
+	n.call("POST /v1/crawls", fmt.Sprintf(`{"seeds": [%q], %s"scope": {"kind": "host"}, "limits": {"max_pages": 8}}`, o.url("/archive"), settings), &c)
+	n.ended(c)
+	n.links(o, "/archive")
+	n.wantAskedFor(o, "/story/20", false)
+	return o, c
+}
+
 func TestAWatchGetsWhatACrawlOfOtherSeedsHadLeftPendingBeforeItWasMovedIn(t *testing.T) {
 	t.Parallel()
 	for _, movedIn := range []bool{false, true} {
-		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
-			o := n.openWithSection(0)
-			n.links(o, "/", "/archive")
-			n.links(o, "/archive", stories(1, 20)...)
-			var c api.Crawl
-			home := map[bool]string{false: `"collection": "news", `}[movedIn]
-			n.call("POST /v1/crawls", fmt.Sprintf(`{"seeds": [%q], %s"scope": {"kind": "host"}, "limits": {"max_pages": 8}}`, o.url("/archive"), home), &c)
-			if n.ended(c); movedIn {
+		for _, runsBefore := range []int{0, 2} {
+			inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+				o, c := n.cutAtArchive(map[bool]string{false: `"collection": "news", `}[movedIn])
+				if movedIn {
+					for range runsBefore {
+						n.crawl(o, onlyNew)
+					}
+					n.move(c, "news")
+				}
+				n.crawl(o, onlyNew+`, "limits": {"max_pages": 6}`) // What this has no room for goes into the backlog.
+				n.crawl(o, onlyNew)
+				n.wantAskedFor(o, "/story/20", true)
+				for _, path := range stories(1, 20) {
+					n.awaitCaptures(o.url(path), 1)
+				}
+				n.crawl(o, onlyNew)
+				n.wantAskedFor(o, "/story/20", false)
+			})
+		}
+	}
+}
+
+func TestAWatchTakesNothingFromACrawlThatHasLeftAgainOrLiesOutsideItsScope(t *testing.T) {
+	t.Parallel()
+	for name, then := range map[string]func(n *newsroom, c api.Crawl) (scope string){
+		"moved on": func(n *newsroom, c api.Crawl) string { n.move(c, "other"); return "" },
+		"deleted":  func(n *newsroom, c api.Crawl) string { n.call("DELETE /v1/crawls/"+c.ID, "", nil); return "" },
+		"one page": func(*newsroom, api.Crawl) string { return `, "scope": {"kind": "page"}` },
+		"excluded": func(*newsroom, api.Crawl) string { return `, "scope": {"exclude": ["/story/20$"]}` },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+				n.call("POST /v1/collections", `{"name": "other"}`, nil)
+				o, c := n.cutAtArchive("")
 				n.move(c, "news")
-			}
-			n.links(o, "/archive")
-			n.crawl(o, onlyNew)
-			var breach error
-			if n.timesAsked(o, "/story/20") == 0 {
-				breach = fmt.Errorf("the run has not asked for %s", o.url("/story/20"))
-			}
-			if movedIn {
-				knownbug.Shows(t, "2042", breach)
-			} else if breach != nil {
-				t.Error(breach)
-			}
+				n.crawl(o, onlyNew+then(n, c))
+				n.wantAskedFor(o, "/story/20", false)
+			})
 		})
 	}
+}
+
+func TestAWatchGetsThePendingSeedsOfACrawlThatIsMovedIn(t *testing.T) {
+	t.Parallel()
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		o := n.openWithSection(0)
+		var seeds []string
+		for _, path := range stories(1, 20) {
+			seeds = append(seeds, strconv.Quote(o.url(path)))
+		}
+		var c api.Crawl
+		n.call("POST /v1/crawls", fmt.Sprintf(`{"seeds": [%s], "limits": {"max_pages": 4}}`, strings.Join(seeds, ",")), &c)
+		n.move(n.ended(c), "news")
+		n.wantAskedFor(o, "/story/20", false)
+		n.crawl(o, onlyNew)
+		var breach error
+		if n.timesAsked(o, "/story/20") == 0 {
+			breach = fmt.Errorf("the run has not asked for %s", o.url("/story/20"))
+		}
+		knownbug.Shows(t, "2042", breach)
+	})
 }
 
 func TestAWatchDoesNotFetchWithdrawnPagesThatItNeverFound(t *testing.T) {

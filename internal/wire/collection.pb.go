@@ -225,10 +225,11 @@ func (x *WatchRule) GetIgnore() []string {
 // Backlog says where a list of unsaved URLs lies. See package archive/backlogs.
 type Backlog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	List          *Ref                   `protobuf:"bytes,1,opt,name=list,proto3" json:"list,omitempty"`                             // absent while it is empty
-	DoubtedAt     int64                  `protobuf:"varint,2,opt,name=doubted_at,json=doubtedAt,proto3" json:"doubted_at,omitempty"` // it may lack URLs of the crawls that were made before then: see rules/watchbacklog.go
-	Claims        *Ref                   `protobuf:"bytes,10,opt,name=claims,proto3" json:"claims,omitempty"`                        // the links that are not listed because some crawl has their pages: see backlogs/claims.go
-	Leavers       []string               `protobuf:"bytes,11,rep,name=leavers,proto3" json:"leavers,omitempty"`                      // the crawls that have left the collection since the leader last looked at those
+	List          *Ref                   `protobuf:"bytes,1,opt,name=list,proto3" json:"list,omitempty"`                                                                                     // absent while it is empty
+	DoubtedAt     int64                  `protobuf:"varint,2,opt,name=doubted_at,json=doubtedAt,proto3" json:"doubted_at,omitempty"`                                                         // it may lack URLs of the crawls that were made before then: see rules/watchbacklog.go
+	Claims        *Ref                   `protobuf:"bytes,10,opt,name=claims,proto3" json:"claims,omitempty"`                                                                                // the links that are not listed because some crawl has their pages: see backlogs/claims.go
+	Leavers       []string               `protobuf:"bytes,11,rep,name=leavers,proto3" json:"leavers,omitempty"`                                                                              // the crawls that have left the collection since the leader last looked at those
+	Arrivals      map[string]int64       `protobuf:"bytes,12,rep,name=arrivals,proto3" json:"arrivals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // the crawls that were moved in after their end, so that the list lacks their URLs, and when
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -287,6 +288,13 @@ func (x *Backlog) GetClaims() *Ref {
 func (x *Backlog) GetLeavers() []string {
 	if x != nil {
 		return x.Leavers
+	}
+	return nil
+}
+
+func (x *Backlog) GetArrivals() map[string]int64 {
+	if x != nil {
+		return x.Arrivals
 	}
 	return nil
 }
@@ -991,12 +999,13 @@ type CollectionManifest struct {
 	Tables      []*CollectionTable     `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
 	Memberships []*Membership          `protobuf:"bytes,2,rep,name=memberships,proto3" json:"memberships,omitempty"`
 	// These answer a request for the backlog, in place of the others.
-	Backlog       *Ref     `protobuf:"bytes,30,opt,name=backlog,proto3" json:"backlog,omitempty"`
-	BacklogMark   string   `protobuf:"bytes,31,opt,name=backlog_mark,json=backlogMark,proto3" json:"backlog_mark,omitempty"` // as in Head
-	BacklogDue    []string `protobuf:"bytes,32,rep,name=backlog_due,json=backlogDue,proto3" json:"backlog_due,omitempty"`    // ended crawls that it does not have yet
-	Secrets       uint64   `protobuf:"fixed64,33,opt,name=secrets,proto3" json:"secrets,omitempty"`                          // of the crawl that asks, as in BacklogEntry.refused
-	Claims        *Ref     `protobuf:"bytes,34,opt,name=claims,proto3" json:"claims,omitempty"`                              // as in Backlog
-	Leavers       []string `protobuf:"bytes,35,rep,name=leavers,proto3" json:"leavers,omitempty"`                            // likewise
+	Backlog       *Ref             `protobuf:"bytes,30,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	BacklogMark   string           `protobuf:"bytes,31,opt,name=backlog_mark,json=backlogMark,proto3" json:"backlog_mark,omitempty"`                                                   // as in Head
+	BacklogDue    []string         `protobuf:"bytes,32,rep,name=backlog_due,json=backlogDue,proto3" json:"backlog_due,omitempty"`                                                      // ended crawls that it does not have yet
+	Secrets       uint64           `protobuf:"fixed64,33,opt,name=secrets,proto3" json:"secrets,omitempty"`                                                                            // of the crawl that asks, as in BacklogEntry.refused
+	Claims        *Ref             `protobuf:"bytes,34,opt,name=claims,proto3" json:"claims,omitempty"`                                                                                // as in Backlog
+	Leavers       []string         `protobuf:"bytes,35,rep,name=leavers,proto3" json:"leavers,omitempty"`                                                                              // likewise
+	Arrivals      map[string]int64 `protobuf:"bytes,36,rep,name=arrivals,proto3" json:"arrivals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1083,6 +1092,13 @@ func (x *CollectionManifest) GetClaims() *Ref {
 func (x *CollectionManifest) GetLeavers() []string {
 	if x != nil {
 		return x.Leavers
+	}
+	return nil
+}
+
+func (x *CollectionManifest) GetArrivals() map[string]int64 {
+	if x != nil {
+		return x.Arrivals
 	}
 	return nil
 }
@@ -1247,14 +1263,18 @@ const file_collection_proto_rawDesc = "" +
 	"\tWatchRule\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
 	"\x06within\x18\x02 \x01(\tR\x06within\x12\x16\n" +
-	"\x06ignore\x18\x03 \x03(\tR\x06ignore\"\x8e\x01\n" +
+	"\x06ignore\x18\x03 \x03(\tR\x06ignore\"\x89\x02\n" +
 	"\aBacklog\x12\"\n" +
 	"\x04list\x18\x01 \x01(\v2\x0e.fairshare.RefR\x04list\x12\x1d\n" +
 	"\n" +
 	"doubted_at\x18\x02 \x01(\x03R\tdoubtedAt\x12&\n" +
 	"\x06claims\x18\n" +
 	" \x01(\v2\x0e.fairshare.RefR\x06claims\x12\x18\n" +
-	"\aleavers\x18\v \x03(\tR\aleavers\"\xd1\x03\n" +
+	"\aleavers\x18\v \x03(\tR\aleavers\x12<\n" +
+	"\barrivals\x18\f \x03(\v2 .fairshare.Backlog.ArrivalsEntryR\barrivals\x1a;\n" +
+	"\rArrivalsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xd1\x03\n" +
 	"\fBacklogEntry\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x10\n" +
 	"\x03via\x18\x02 \x01(\tR\x03via\x12\x12\n" +
@@ -1330,7 +1350,7 @@ const file_collection_proto_rawDesc = "" +
 	"\x06struck\x18\a \x01(\fR\x06struck\x12\x1b\n" +
 	"\tstruck_at\x18\b \x01(\x03R\bstruckAt\x12/\n" +
 	"\x06totals\x18\t \x01(\v2\x17.fairshare.MemberTotalsR\x06totals\x12\x17\n" +
-	"\aby_time\x18\x14 \x01(\bR\x06byTime\"\xcb\x02\n" +
+	"\aby_time\x18\x14 \x01(\bR\x06byTime\"\xd1\x03\n" +
 	"\x12CollectionManifest\x122\n" +
 	"\x06tables\x18\x01 \x03(\v2\x1a.fairshare.CollectionTableR\x06tables\x127\n" +
 	"\vmemberships\x18\x02 \x03(\v2\x15.fairshare.MembershipR\vmemberships\x12(\n" +
@@ -1340,7 +1360,11 @@ const file_collection_proto_rawDesc = "" +
 	"backlogDue\x12\x18\n" +
 	"\asecrets\x18! \x01(\x06R\asecrets\x12&\n" +
 	"\x06claims\x18\" \x01(\v2\x0e.fairshare.RefR\x06claims\x12\x18\n" +
-	"\aleavers\x18# \x03(\tR\aleavers\"\x89\x01\n" +
+	"\aleavers\x18# \x03(\tR\aleavers\x12G\n" +
+	"\barrivals\x18$ \x03(\v2+.fairshare.CollectionManifest.ArrivalsEntryR\barrivals\x1a;\n" +
+	"\rArrivalsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x89\x01\n" +
 	"\x11CollectionRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1366,7 +1390,7 @@ func file_collection_proto_rawDescGZIP() []byte {
 	return file_collection_proto_rawDescData
 }
 
-var file_collection_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_collection_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_collection_proto_goTypes = []any{
 	(*CollectionRecord)(nil),   // 0: fairshare.CollectionRecord
 	(*WatchRule)(nil),          // 1: fairshare.WatchRule
@@ -1380,35 +1404,39 @@ var file_collection_proto_goTypes = []any{
 	(*CollectionManifest)(nil), // 9: fairshare.CollectionManifest
 	(*CollectionRequest)(nil),  // 10: fairshare.CollectionRequest
 	(*Label)(nil),              // 11: fairshare.Label
-	nil,                        // 12: fairshare.ExternalSource.MembersEntry
-	nil,                        // 13: fairshare.ExternalSource.LoansEntry
-	(*Ref)(nil),                // 14: fairshare.Ref
-	(*Need)(nil),               // 15: fairshare.Need
+	nil,                        // 12: fairshare.Backlog.ArrivalsEntry
+	nil,                        // 13: fairshare.ExternalSource.MembersEntry
+	nil,                        // 14: fairshare.ExternalSource.LoansEntry
+	nil,                        // 15: fairshare.CollectionManifest.ArrivalsEntry
+	(*Ref)(nil),                // 16: fairshare.Ref
+	(*Need)(nil),               // 17: fairshare.Need
 }
 var file_collection_proto_depIdxs = []int32{
 	7,  // 0: fairshare.CollectionRecord.before:type_name -> fairshare.MemberTotals
 	2,  // 1: fairshare.CollectionRecord.backlog:type_name -> fairshare.Backlog
 	2,  // 2: fairshare.CollectionRecord.signed_in_backlog:type_name -> fairshare.Backlog
 	1,  // 3: fairshare.CollectionRecord.watch:type_name -> fairshare.WatchRule
-	14, // 4: fairshare.Backlog.list:type_name -> fairshare.Ref
-	14, // 5: fairshare.Backlog.claims:type_name -> fairshare.Ref
-	12, // 6: fairshare.ExternalSource.members:type_name -> fairshare.ExternalSource.MembersEntry
-	13, // 7: fairshare.ExternalSource.loans:type_name -> fairshare.ExternalSource.LoansEntry
-	4,  // 8: fairshare.Membership.now:type_name -> fairshare.Member
-	4,  // 9: fairshare.Membership.indexed:type_name -> fairshare.Member
-	14, // 10: fairshare.CollectionTable.root:type_name -> fairshare.Ref
-	7,  // 11: fairshare.CollectionTable.totals:type_name -> fairshare.MemberTotals
-	8,  // 12: fairshare.CollectionManifest.tables:type_name -> fairshare.CollectionTable
-	6,  // 13: fairshare.CollectionManifest.memberships:type_name -> fairshare.Membership
-	14, // 14: fairshare.CollectionManifest.backlog:type_name -> fairshare.Ref
-	14, // 15: fairshare.CollectionManifest.claims:type_name -> fairshare.Ref
-	4,  // 16: fairshare.ExternalSource.MembersEntry.value:type_name -> fairshare.Member
-	15, // 17: fairshare.ExternalSource.LoansEntry.value:type_name -> fairshare.Need
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	16, // 4: fairshare.Backlog.list:type_name -> fairshare.Ref
+	16, // 5: fairshare.Backlog.claims:type_name -> fairshare.Ref
+	12, // 6: fairshare.Backlog.arrivals:type_name -> fairshare.Backlog.ArrivalsEntry
+	13, // 7: fairshare.ExternalSource.members:type_name -> fairshare.ExternalSource.MembersEntry
+	14, // 8: fairshare.ExternalSource.loans:type_name -> fairshare.ExternalSource.LoansEntry
+	4,  // 9: fairshare.Membership.now:type_name -> fairshare.Member
+	4,  // 10: fairshare.Membership.indexed:type_name -> fairshare.Member
+	16, // 11: fairshare.CollectionTable.root:type_name -> fairshare.Ref
+	7,  // 12: fairshare.CollectionTable.totals:type_name -> fairshare.MemberTotals
+	8,  // 13: fairshare.CollectionManifest.tables:type_name -> fairshare.CollectionTable
+	6,  // 14: fairshare.CollectionManifest.memberships:type_name -> fairshare.Membership
+	16, // 15: fairshare.CollectionManifest.backlog:type_name -> fairshare.Ref
+	16, // 16: fairshare.CollectionManifest.claims:type_name -> fairshare.Ref
+	15, // 17: fairshare.CollectionManifest.arrivals:type_name -> fairshare.CollectionManifest.ArrivalsEntry
+	4,  // 18: fairshare.ExternalSource.MembersEntry.value:type_name -> fairshare.Member
+	17, // 19: fairshare.ExternalSource.LoansEntry.value:type_name -> fairshare.Need
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_collection_proto_init() }
@@ -1423,7 +1451,7 @@ func file_collection_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_collection_proto_rawDesc), len(file_collection_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

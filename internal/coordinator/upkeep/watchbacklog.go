@@ -145,7 +145,7 @@ func (k *backlogKeeper) update(ctx context.Context, due rules.DueBacklog, end ti
 // merge stores the next list and the next claims as objects, unless they are the same.
 // It leaves in the change only the crawls that the list has, or that an error concerns.
 func (k *backlogKeeper) merge(ctx context.Context, change *rules.BacklogChange, object, claimsObject string, end time.Time, believesDamage bool) error {
-	next := &wire.Backlog{List: change.Backlog.GetList(), Claims: change.Backlog.GetClaims(), DoubtedAt: change.Backlog.GetDoubtedAt()}
+	next := &wire.Backlog{List: change.Backlog.GetList(), Claims: change.Backlog.GetClaims(), DoubtedAt: change.Backlog.GetDoubtedAt(), Arrivals: change.Backlog.GetArrivals()}
 	open := func(ref **wire.Ref) (backlogs.List, error) {
 		reading, cancel := context.WithTimeout(ctx, time.Minute)
 		defer cancel()

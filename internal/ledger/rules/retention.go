@@ -224,7 +224,7 @@ func (s *Catalog) deleteCrawl(t *Tx, doomed Crawl, asked int64, pruned bool) err
 // leaveCollection puts in doubt a deleted crawl's sources, and the references to it if it may be needed.
 func (s *Catalog) leaveCollection(t *Tx, c Crawl, kept *wire.KeptCrawl, needed bool) {
 	if !c.Spec.IsImport() { // URLs have left the backlog, or never entered it, because this crawl had them.
-		s.collections.doubtBacklog(t, kept.Collection, kept.Secret, c.ID)
+		s.collections.doubtBacklog(t, kept.Collection, kept.Secret, "", c.ID)
 	}
 	if s.collections.doubtExternalSourcesOf(t, c); needed {
 		s.collections.editExternalSource(t, c.ID, kept.Tenant, func(g *wire.ExternalSource) {

@@ -6,6 +6,7 @@ package rules
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -19,6 +20,9 @@ const noBacklog = "-"
 
 // maxLeavers bounds those that a backlog notes between two crawls. A further one reopens only the claims that name no crawl.
 const maxLeavers = 1024
+
+// maxArrivals bounds the ended crawls that a backlog knows to have been moved in. It keeps the latest.
+const maxArrivals = 128
 
 // CollectionsPrefix begins the names of all tables and backlogs.
 const CollectionsPrefix = "collections/"
@@ -137,7 +141,7 @@ func (s *Collections) LocateBacklog(id string) (*wire.CollectionManifest, error)
 	}
 	record, signedIn := s.byID[reader.record.Collection], s.isSignedIn(reader)
 	b := backlogOf(record, signedIn)
-	m := &wire.CollectionManifest{Backlog: b.GetList(), BacklogMark: markOf(record, b), Claims: b.GetClaims(), Leavers: b.GetLeavers()}
+	m := &wire.CollectionManifest{Backlog: b.GetList(), BacklogMark: markOf(record, b), Claims: b.GetClaims(), Leavers: b.GetLeavers(), Arrivals: b.GetArrivals()}
 	for id, c := range s.crawls.halted {
 		if s.hasBacklog(c) && c.record.Collection == record.Id && c.state().Ended() && s.isSignedIn(c) == signedIn {
 			if shown := s.crawls.backedUpHead(c); shown == nil || shown.BacklogMark == "" { // Workers are shown only backed-up heads.
@@ -187,8 +191,8 @@ func (s *Collections) ChangeBacklog(t *Tx, c BacklogChange) {
 
 // doubtBacklog says that a collection's backlog may lack URLs that the collection lacks. The list stays, but no crawl has its
 // new mark, so each watch's next run searches its earlier runs once. The claims on the crawls that leave are reopened.
-// A transaction may call it once for each collection.
-func (s *Collections) doubtBacklog(t *Tx, collection string, signedIn bool, leavers ...string) {
+// The arrival is "" unless an ended crawl is moved in. A transaction may call it once for each collection.
+func (s *Collections) doubtBacklog(t *Tx, collection string, signedIn bool, arrival string, leavers ...string) {
 	if s.byID[collection] == nil || !s.stillHas(t, s.byID[collection]) {
 		return
 	}
@@ -197,15 +201,34 @@ func (s *Collections) doubtBacklog(t *Tx, collection string, signedIn bool, leav
 	if b.DoubtedAt = max(t.env.Now.UnixNano(), b.DoubtedAt+1); b.List != nil || b.Claims != nil {
 		b.Leavers = append(b.Leavers, leavers[:min(len(leavers), maxLeavers-len(b.Leavers))]...)
 	}
+	for _, id := range leavers {
+		delete(b.Arrivals, id)
+	}
+	if arrival != "" {
+		noteArrival(b, arrival)
+	}
 	setBacklog(record, signedIn, b)
 	s.putCollection(t, record)
+}
+
+func noteArrival(b *wire.Backlog, id string) {
+	if b.Arrivals == nil {
+		b.Arrivals = map[string]int64{}
+	}
+	if b.Arrivals[id] = b.DoubtedAt; len(b.Arrivals) > maxArrivals {
+		delete(b.Arrivals, slices.MinFunc(slices.Sorted(maps.Keys(b.Arrivals)), func(x, y string) int { return cmp.Compare(b.Arrivals[x], b.Arrivals[y]) }))
+	}
 }
 
 // moveBetweenBacklogs is for a crawl whose collection may change. The old collection then lacks the crawl's pages, and
 // the new collection's backlog lacks what the crawl has left unsaved. No watch relies on an import.
 func (s *Collections) moveBetweenBacklogs(t *Tx, c Crawl, to string) {
 	if !c.Spec.IsImport() && to != c.Record.Collection {
-		s.doubtBacklog(t, c.Record.Collection, c.IsSignedIn(), append([]string{c.ID}, s.catalog.Retries(c.ID)...)...)
-		s.doubtBacklog(t, to, c.IsSignedIn())
+		arrival := c.ID
+		if !crawl.State(c.Record.State).Ended() { // Its URLs will go into the new backlog when it ends.
+			arrival = ""
+		}
+		s.doubtBacklog(t, c.Record.Collection, c.IsSignedIn(), "", append([]string{c.ID}, s.catalog.Retries(c.ID)...)...)
+		s.doubtBacklog(t, to, c.IsSignedIn(), arrival)
 	}
 }

@@ -26,6 +26,15 @@ const backlogPatience, backlogPoll = 10 * time.Second, 100 * time.Millisecond
 type listedCrawls struct {
 	once sync.Once
 	mark string // in the heads of the crawls that the backlog has. It is empty if the backlog is lost
+
+	located  sync.Once
+	arrivals map[string]int64 // as in wire.Backlog
+}
+
+// arrivals returns the crawls that were moved in after their end.
+func (s *sifter) arrivals() map[string]int64 {
+	s.listed.located.Do(func() { s.listed.arrivals = s.locateBacklog().GetArrivals() })
+	return s.listed.arrivals
 }
 
 // backlogMark returns that mark. Its first call waits until the backlog has a seed's earlier runs, since it would otherwise search them.

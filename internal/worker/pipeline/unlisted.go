@@ -3,9 +3,11 @@ package pipeline
 // A crawl is unlisted if the backlog lacks what it has left unsaved: an earlier format wrote it, it followed fewer links than
 // the run that asks, or the backlog has been lost or doubted since. The next run with its seed finds those URLs in the crawl's index and pages. They enter
 // the run in one step with that seed, and whatever the run does not save of them goes into the backlog. So the search is made once.
+// A crawl that was moved in is unlisted too, and may have had other seeds. Of that crawl the run searches the pages that lie in its scope.
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strings"
 
@@ -39,19 +41,21 @@ type unlistedSearch struct {
 
 // searchUnlisted takes the seed's recent captures, the latest first. It looks further back until it meets a listed run that has searched already.
 func (s *sifter) searchUnlisted(seed crawl.Entry, recent []collection.Capture) {
-	if len(recent) == 0 {
-		return
-	}
 	unlisted, done := s.unlistedAmong(recent)
-	if !done {
-		unlisted, _ = s.unlistedAmong(s.earlierRuns(seed, maxUnlistedRuns, true))
+	if !done && len(recent) > 0 {
+		unlisted, done = s.unlistedAmong(s.earlierRuns(seed, maxUnlistedRuns, true))
 	}
-	if len(unlisted) == 0 {
+	var arrivals map[string]int64
+	if !done {
+		arrivals = s.arrivals()
+	}
+	if len(unlisted)+len(arrivals) == 0 {
 		return
 	}
 	// The search cannot find all that the backlog had, such as the links that scripts wrote on an old run's inner pages. A run without a mark is yet to be listed.
-	mark := s.backlogMark(recent)
-	if slices.ContainsFunc(unlisted, func(r unlistedRun) bool { return r.Head.BacklogMark != "" && r.Head.BacklogMark != mark }) {
+	if slices.ContainsFunc(unlisted, func(r unlistedRun) bool {
+		return r.Head.BacklogMark != "" && r.Head.BacklogMark != s.backlogMark(recent)
+	}) {
 		s.result.Warnings = append(s.result.Warnings, string(crawl.WarnBacklogGaps))
 	}
 	q := &unlistedSearch{s, seed, s.listedDepths(), map[string]uint32{}, 0}
@@ -81,6 +85,31 @@ func (s *sifter) searchUnlisted(seed crawl.Entry, recent []collection.Capture) {
 			}
 		}
 	}
+	for _, id := range slices.Backward(slices.Sorted(maps.Keys(arrivals))) {
+		later := slices.DeleteFunc(slices.Clone(recent), func(c collection.Capture) bool { return c.Time.UnixNano() < arrivals[id] })
+		q.searchArrival(id, len(later))
+	}
+}
+
+// searchArrival takes up what a crawl that was moved in has left at the seed's domain, and within the scope. It counts as a run before so many others.
+func (q *unlistedSearch) searchArrival(id string, runsSince int) {
+	run := q.open(q.seed, id)
+	if run == nil {
+		return
+	}
+	within := func(rows []string) []string {
+		return slices.DeleteFunc(slices.Clone(rows), func(row string) bool {
+			e := index.Decode(row)
+			return !q.terms.Scope.Covers(archive.PageOf(&e))
+		})
+	}
+	beside := run.Beside(q.seed.URL)
+	run.Ends = archive.Ends{Pages: within(beside.Pages), Failed: within(beside.Failed)}
+	q.mending([]string{id}, run.Created, func() {
+		q.retry(run, runsSince == 0)
+		q.searchPages(run, runsSince < recentRuns)
+	})
+	q.result.SearchesOn = q.result.SearchesOn || q.bytes >= maxFoundBytes
 }
 
 // An unlistedRun is what the ledger says of a crawl.
@@ -93,9 +122,8 @@ func (r unlistedRun) unsaved() wire.Unsaved { return r.Head.GetPosition().GetUns
 
 // unlistedAmong returns the unlisted crawls after the last listed run that has taken up all that this one would. It reports whether there is such a run.
 func (s *sifter) unlistedAmong(latestFirst []collection.Capture) (unlisted []unlistedRun, done bool) {
-	mark := s.backlogMark(latestFirst)
 	for _, c := range latestFirst {
-		run := unlistedRun{finished: c.Finished}
+		run, mark := unlistedRun{finished: c.Finished}, s.backlogMark(latestFirst)
 		s.persist(func(ctx context.Context) (err error) {
 			run.Manifest, err = s.shared.cfg.Archives(c.Crawl)(ctx)
 			return err
