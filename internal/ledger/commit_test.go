@@ -185,6 +185,14 @@ func TestReleaseGoesToTheNamedSuccessor(t *testing.T) {
 	})
 }
 
+// heldBy waits for the coordinator's mirror. A Watch that finds nothing at first returns with the first crawls that arrive.
+func (c *cluster) heldBy(lease string) []*wire.Assignment {
+	if err := c.ledgers[1].Sync(c.ctx, ledger.Latest); err != nil {
+		c.Fatal(err)
+	}
+	return must(c.ledgers[1].Watch(c.ctx, &wire.WatchRequest{Lease: lease})).Changed
+}
+
 func TestAWorkerHandsOverManyCrawlsAtOnceAndTheyAreSpread(t *testing.T) {
 	const crawls, heirs = 90, 3
 	simulate(t, options{}, func(c *cluster) {
@@ -192,7 +200,7 @@ func TestAWorkerHandsOverManyCrawlsAtOnceAndTheyAreSpread(t *testing.T) {
 		for range crawls {
 			c.submit("library")
 		}
-		held := must(c.ledgers[1].Watch(c.ctx, &wire.WatchRequest{Lease: w.id})).Changed
+		held := c.heldBy(w.id)
 		for i := range heirs {
 			c.join(fmt.Sprint("heir", i))
 		}
@@ -226,7 +234,7 @@ func TestCrawlsThatAreHandedOverAtOnceDoNotSwampTheirHeir(t *testing.T) {
 			for range crawls {
 				c.submit("library")
 			}
-			held := must(c.ledgers[1].Watch(c.ctx, &wire.WatchRequest{Lease: w.id})).Changed
+			held := c.heldBy(w.id)
 			var steps sync.WaitGroup
 			for i, a := range held {
 				if i == 0 || gap > 0 {
@@ -238,7 +246,7 @@ func TestCrawlsThatAreHandedOverAtOnceDoNotSwampTheirHeir(t *testing.T) {
 				steps.Go(func() { w.commit(ending(advance(a, 1, 1), wire.Ending_RELEASE)) })
 			}
 			steps.Wait()
-			got := len(must(c.ledgers[1].Watch(c.ctx, &wire.WatchRequest{Lease: "heir"})).Changed)
+			got := len(c.heldBy("heir"))
 			if got != room {
 				c.Errorf("released %v apart, a worker with room for %d crawls got %d", gap, room, got)
 			}
@@ -253,7 +261,7 @@ func TestHandOversAtTwoCoordinatorsDoNotSwampTheirHeir(t *testing.T) {
 		for range crawls {
 			c.submit("library")
 		}
-		held := must(c.ledgers[1].Watch(c.ctx, &wire.WatchRequest{Lease: w.id})).Changed
+		held := c.heldBy(w.id)
 		heir := renewal("heir", true)
 		heir.Lease.MaxCrawls = room * 2 / 3
 		must(c.ledgers[1].Renew(c.ctx, heir))
@@ -264,7 +272,7 @@ func TestHandOversAtTwoCoordinatorsDoNotSwampTheirHeir(t *testing.T) {
 			steps.Go(func() { must(c.ledgers[i%2].Commit(c.ctx, release)) })
 		}
 		steps.Wait()
-		got := len(must(c.ledgers[1].Watch(c.ctx, &wire.WatchRequest{Lease: "heir"})).Changed)
+		got := len(c.heldBy("heir"))
 		var breach error
 		if got > 2*room {
 			c.Errorf("two coordinators gave %d crawls to a worker with room for %d", got, room)
