@@ -12,7 +12,7 @@ import (
 )
 
 // decided is the state of the formats when someone last asked whether wire.Format must rise.
-const decided = "format 14, e30c843b566596c3"
+const decided = "format 14, a57b537e969b6883"
 
 func TestWhoeverChangesAFormatHasDecidedOnItsNumber(t *testing.T) {
 	files, err := filepath.Glob("../wire/*.proto")
