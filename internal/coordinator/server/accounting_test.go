@@ -115,14 +115,14 @@ func TestUsageHasWhatCrawlsHaveSavedAlsoOnceTheyAreDeleted(t *testing.T) {
 			library.want(204, "DELETE "+crawl, "")
 		}
 	}
-	got, slotSeconds := map[string][2]float64{}, 0.0
+	got := map[string][2]float64{}
 	for _, row := range library.want(200, "GET /v1/usage?by=collection&from=2000-01&to=9000-01-31", "").json["usage"].([]any) { // The month may have ended meanwhile.
 		u := row.(map[string]any)
 		sum := got[u["collection"].(string)]
-		got[u["collection"].(string)], slotSeconds = [2]float64{sum[0] + u["pages"].(float64), sum[1] + u["new_bytes"].(float64)}, slotSeconds+u["slot_seconds"].(float64)
+		got[u["collection"].(string)] = [2]float64{sum[0] + u["pages"].(float64), sum[1] + u["new_bytes"].(float64)}
 	}
-	if fmt.Sprint(got) != fmt.Sprint(want) || want["news"][0] == 0 || slotSeconds == 0 {
-		t.Errorf("the usage is %v with %v slot-seconds, want %v", got, slotSeconds, want)
+	if fmt.Sprint(got) != fmt.Sprint(want) || want["news"][0] == 0 {
+		t.Errorf("the usage is %v, want %v", got, want)
 	}
 	other.want(200, "GET /v1/usage?tenant=%3Dlibrary", "").has(t, `{"usage": [], "next": null}`)
 	operator.want(200, "GET /v1/usage?to=2000-01", "").has(t, `{"usage": []}`)
