@@ -3,6 +3,7 @@ package upkeep
 // This file keeps the tenants' books, and moves the audit trail to the store.
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -20,6 +21,10 @@ import (
 // bookInterval is how often the leader reads how much each tenant stores, and looks for rows to move.
 const bookInterval = 10 * time.Second
 
+func (k *Keeper) bookUsage(ctx context.Context) error {
+	return k.cfg.Term.BookUsage(ctx, k.cfg.CheckStore)
+}
+
 // hasEarlierUsage pauses, and reports whether bookEarlier has more to do.
 func (k *Keeper) hasEarlierUsage(ctx context.Context) bool {
 	return wait.Sleep(ctx, retireInterval) && !ledger.View(k.cfg.Ledger, (*rules.Usage).Earlier).GetDone()
@@ -35,7 +40,7 @@ func (k *Keeper) bookEarlier(ctx context.Context, crawls catalog.Catalog) error 
 		// A crawl that is in the ledger now will get a receipt, however soon it leaves.
 		held := ledger.View(k.cfg.Ledger, func(s *rules.State) []string { return s.Crawls.IDsFrom(from.GetNext(), math.MaxInt32) })
 		page, err := crawls.Every(ctx, from.GetNext(), rules.KeysPerTxn)
-		if err != nil {
+		if err = cmp.Or(err, k.cfg.CheckStore(ctx)); err != nil {
 			return err
 		}
 		retired := slices.DeleteFunc(page.Crawls, func(c ledger.Crawl) bool {

@@ -186,7 +186,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 	loops.Go(func() error {
 		return k.repeat(ctx, "delete abandoned uploads", abandonedEvery, func(ctx context.Context) error { return k.deleteAbandonedUploads(ctx, pruner.catalog) })
 	})
-	loops.Go(func() error { return k.repeat(ctx, "book the tenants' usage", bookInterval, k.cfg.Term.BookUsage) })
+	loops.Go(func() error { return k.repeat(ctx, "book the tenants' usage", bookInterval, k.bookUsage) })
 	loops.Go(func() error {
 		return k.whenever(ctx, "book the usage of earlier formats", k.hasEarlierUsage, func(ctx context.Context) error { return k.bookEarlier(ctx, pruner.catalog) })
 	})

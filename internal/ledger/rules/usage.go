@@ -161,6 +161,11 @@ func (s *Usage) level(tenant string) map[string]int64 {
 	return level
 }
 
+// IsBehind reports whether Book has anything to do for a tenant.
+func (s *Usage) IsBehind(tenant string) bool {
+	return len(s.receiptsOf[tenant]) > 0 || !maps.Equal(s.level(tenant), s.gauges[tenant].GetBytes())
+}
+
 // Book adds some of a tenant's receipts to its books, and sets its gauge. It writes nothing for a tenant that is idle.
 func (s *Usage) Book(t *Tx, tenant string) {
 	var rows []*wire.UsageRow
