@@ -29,3 +29,14 @@ A head without periods counts for the month in which its crawl was made. The lea
 
 ## Checks
 `TestEachPageCountsOnceForItsMonthAndCollectionWhateverBecomesOfItsCrawl` mixes commits, moves, months, retirements, deletions, reloads and transactions that land late. It also counts each commit's writes.
+
+`go run ./lab/cmd/lab run accounts` kills workers, the leader and all nodes, and returns the coordinators on old and on empty disks, while crawls are deleted. Each run was on three busy cores.
+
+| run | crawls | deleted | pages, exact | slot-seconds | requests open at the sites |
+|---|---|---|---|---|---|
+| `accounts` | 217 | 62 | 5,714 | 469 | 517 s |
+| the same with `--seed 2`, every crawl in three parts, and hedged starts | 204 | 82 | 5,765 | 491 | 580 s |
+| no faults, 25 s | 81 | 76 | 4,053 | 378 | 394 s |
+| no faults and no cancels, 20 s | 53 | 19 | 1,479 | 135 | 134 s |
+
+Slot time was expected to be within a few percent. It is for crawls that finish. A cancel loses the visits that are under way, since it commits nothing more. That errs in the tenant's favour, so it was left.

@@ -31,3 +31,8 @@ A batch has rows of one tenant and one hour, and its name has its range of times
 With rows moving hourly, 400 busy tenants cost 19,200 uploads a day.
 
 The ledger does not name the batches, so an object that is removed from the store is not missed. That is the price of keeping nothing in the ledger.
+
+## Checks
+In the two runs of `lab run accounts` with faults ([358](358-usage-by-month.md)), the trails had 464 and 451 rows, and the judge found none missing or doubled. In those runs 1,818 and 2,721 tries got no answer or a 503.
+
+One guess was wrong: that one id for each call is enough. Two tries of one cancel are two calls, and each can make one of its two steps. So only the step that begins a cancel has the row, and only the step that deletes an import.

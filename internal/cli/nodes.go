@@ -48,7 +48,7 @@ func upkeepFlags(p *upkeep.Policy) *pflag.FlagSet {
 	durationVar(flags, &p.CollectEvery, "gc-period", p.CollectEvery, "the time between garbage collections")
 	durationVar(flags, &p.Grace, "gc-grace", p.Grace,
 		"how long an upload may wait for its commit before its pages must be fetched again; even 0 loses nothing")
-	durationVar(flags, &p.KeepEnded, "keep-ended", p.KeepEnded, "move an ended crawl's record from the ledger to the store after this time")
+	durationVar(flags, &p.KeepEnded, "keep-ended", p.KeepEnded, "move an ended crawl's record, and each row of the audit trail, from the ledger to the store after this time")
 	flags.IntVar(&p.MaxEnded, "max-ended", p.MaxEnded, "move ended crawls' records to the store sooner if the ledger has more than this")
 	flags.Var((*byteSize)(&p.CacheBytes), "recall-ended", "keep the latest of the moved records in memory, up to this `size`, so that lists need no store")
 	durationVar(flags, &p.KeepKeys, "keep-keys", p.KeepKeys, "remember an Idempotency-Key for this long")

@@ -39,7 +39,7 @@ func (k *Keeper) bookEarlier(ctx context.Context, crawls catalog.Catalog) error 
 		}
 		// A crawl that is in the ledger now will get a receipt, however soon it leaves.
 		held := ledger.View(k.cfg.Ledger, func(s *rules.State) []string { return s.Crawls.IDsFrom(from.GetNext(), math.MaxInt32) })
-		page, err := crawls.Every(ctx, from.GetNext(), rules.KeysPerTxn)
+		page, err := crawls.Every(ctx, from.GetNext(), rules.HeadsPerTxn)
 		if err = cmp.Or(err, k.cfg.CheckStore(ctx)); err != nil {
 			return err
 		}
