@@ -90,6 +90,7 @@ const (
 	KindList      = "list"      // a feed or a sitemap, by its text
 	KindAlias     = "alias"     // a redirect of our own, from another name of a saved page
 	KindFrame     = "frame"     // a page of one of the crawl's sites, first met in a frame of another
+	KindEmbed     = "embed"     // a retry's seed that was an embed in the crawl before it
 	KindChallenge = "challenge" // a bot filter's test
 	KindConsent   = "consent"   // a seed or a redirect's target that seems to be only a notice that asks for consent
 	KindNotice    = "notice"    // a success whose title says that the page is missing, closed or only for members
@@ -124,6 +125,9 @@ func (e *Entry) Way() crawl.Entry {
 // IsPage reports whether a reader would open it: it was served, and is a seed, or HTML that is linked or is a frame of its own site or of the crawl's.
 // A record keeps the first way to its URL, so it does not say whether such a frame was linked later.
 func (e *Entry) IsPage() bool {
+	if e.Kind == KindEmbed && (!e.IsHTML() || crawl.IsNamedLikeAFile(e.URL)) {
+		return false
+	}
 	way := crawl.Entry{Path: e.Hops}
 	return e.Status/100 == 2 && !e.IsRobots() && (!e.IsApart() || e.IsBehindNotice()) && (e.Method == "" || !e.IsImported()) && (way.IsSeed() || e.IsHTML() && !way.IsLinkedFile() && (!way.IsEmbed() || e.isOwnFrame()))
 }

@@ -94,6 +94,10 @@ func TestMissingFilesAreListedByThePagesTheySpoilAndRetriedByChoice(t *testing.T
 	}
 	request := localtest.Hasty("http://manual.test/")
 	request.Politeness.Robots = new(crawl.RobotsObey)
+	if _, err := operator.CreateCollection(ctx, api.CollectionRequest{Name: "manuals"}); err != nil {
+		t.Fatal(err)
+	}
+	request.Collection = "manuals"
 	first := cluster.Finished(t, request).ID
 	const font, style, script, face, soft = "3 font 404 /serif.woff2", "3 style 404 /styles?v=1", "2 script 404 /new.js", "1 picture robots /private/face.png", "1 picture not_the_file /soft.png"
 	expect(first, font, style, script, face, soft)
@@ -125,6 +129,10 @@ func TestMissingFilesAreListedByThePagesTheySpoilAndRetriedByChoice(t *testing.T
 		t.Errorf("the second retry asked for %q", asked)
 	}
 	expect(third, font, face)
+
+	if list, err := operator.Pages(ctx, "manuals", api.PageQuery{Limit: 100}); err != nil || len(list.Pages) != 3 {
+		t.Errorf("beside its three pages, the collection lists retried files: %+v, %v", list, err)
+	}
 
 	// A replay tool takes the capture that is nearest to the page's, so the index must have lost the errors.
 	get, _ := http.NewRequestWithContext(ctx, http.MethodGet, cluster.URL+"/v1/crawls/"+third+"/cdxj?originals=true", nil)

@@ -31,6 +31,7 @@ type Provenance struct {
 	Charset    string // of the document that embeds it; see links.Document
 	Unrendered bool   // likewise
 	SignedIn   bool   // as crawl.Spec.IsSignedIn
+	WasEmbed   bool   // as crawl.Retry.WasEmbed
 	Cookie     string // that the site had set for its request, unless the crawl is signed in
 
 	// In a crawl that is signed in, Redact takes the secrets out of a response's head, and Storage is for a viewer: see package signin.

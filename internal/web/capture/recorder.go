@@ -43,6 +43,9 @@ func (r *recorder) exchange(w io.Writer, x *fetch.Exchange, p Provenance, search
 	e := p.entry(x.URL, x.Began)
 	e.DurationMS, e.Status, e.Bytes = x.Duration.Milliseconds(), int64(x.Status), x.BodySize()
 	e.Digest, e.Truncated, e.Title, e.Kind = payloadDigest.String(), x.Truncated, searched.Title, searched.Kind
+	if p.WasEmbed && e.Kind == "" {
+		e.Kind = index.KindEmbed
+	}
 	for contentType := range x.Headers("Content-Type") {
 		e.SetType(contentType)
 		break
