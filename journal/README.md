@@ -234,6 +234,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 278 | [A name is written in the page, and a cursor is not](278-a-name-is-written-and-a-cursor-is-not.md) |
 | 284 | [The screens of search and changes](284-the-screens-of-search-and-changes.md) |
 | 349 | [Missing files are found on request](349-missing-files-are-found-on-request.md) |
+| 350 | [The public list of sites](350-the-public-list-of-sites.md) |
 | 230 | [A crawl learns once](230-a-crawl-learns-once.md) |
 | 231 | [A sample of advertising](231-a-sample-of-advertising.md) |
 | 232 | [What a page gives its scripts](232-what-a-page-gives-its-scripts.md) |

@@ -3,12 +3,9 @@ package ledger
 // This file lists and changes a collection's sites. Each step takes only a few, so that 50,000 of them hold up nothing else.
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"iter"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl/site"
@@ -24,7 +21,6 @@ type Site = rules.Site
 type SiteQuery struct {
 	Collection string // its id
 	Words      string // each must be in the URL or the metadata, in upper or lower case
-	OnlyListed bool   // for the public
 	Cursor     string // a SitePage's Next
 	Limit      int
 }
@@ -32,19 +28,16 @@ type SiteQuery struct {
 // A SitePage has sites in the order of site.Order.
 type SitePage struct {
 	Sites []Site
-	Total int    // of the collection's sites, or of the listed ones, whatever the words
+	Total int    // of the collection's sites, whatever the words
 	Next  string // empty after the last page
 }
 
 // ListSites answers from what this coordinator has now. Call Sync first, or look the collection up with Read.
 func ListSites(l *Ledger, q SiteQuery) (page SitePage) {
-	all, listed := Ask2(l, (*rules.Sites).Count, q.Collection)
-	if page.Total = all; q.OnlyListed {
-		page.Total = listed
-	}
-	words := bytes.Fields([]byte(strings.ToLower(q.Words)))
+	page.Total, _ = Ask2(l, (*rules.Sites).Count, q.Collection)
+	words := site.WordsOf(q.Words)
 	for found := range SiteRecords(l, q.Collection, q.Cursor) {
-		if q.OnlyListed && found.Record.Unlisted || !hasWords(found, words) {
+		if !words.AreIn(found.Record) {
 			continue
 		} else if n := len(page.Sites); n > 0 && n >= q.Limit {
 			page.Next = site.Order(page.Sites[n-1].Record.Url)
@@ -55,14 +48,6 @@ func ListSites(l *Ledger, q SiteQuery) (page SitePage) {
 		}
 	}
 	return page
-}
-
-func hasWords(s Site, words [][]byte) bool {
-	if len(words) == 0 {
-		return true
-	}
-	text := bytes.ToLower(site.Text(s.Record))
-	return !slices.ContainsFunc(words, func(word []byte) bool { return !bytes.Contains(text, word) })
 }
 
 // SiteRecords yields the sites of a collection that follow a cursor, with only their ids and records.

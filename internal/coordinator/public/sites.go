@@ -22,6 +22,9 @@ import (
 
 const sitesListed, parallelLookups, maxSiteWords = 50, 8, 256
 
+// siteCost is that of passing one.
+const siteCost = time.Microsecond
+
 // A shownSite is all that the public learns of a site.
 type shownSite struct {
 	URL, Title             string
@@ -71,26 +74,30 @@ func (r *request) showSites(ctx context.Context) error {
 
 // findSites returns one more than a page has, if there are that many. It passes over those whose URLs are blocked for all times, as every list does.
 func (r *request) findSites(ctx context.Context, wanted, after string) (sites []shownSite, _ error) {
-	for {
-		began := time.Now()
-		page := ledger.ListSites(r.cfg.Ledger, ledger.SiteQuery{Collection: r.collection.Id, Words: wanted, OnlyListed: true, Cursor: after, Limit: sitesListed + 1})
-		for _, found := range page.Sites {
-			s, err := site.Of(found.Record)
-			if err != nil {
-				return nil, err
-			}
-			seed, err := crawl.ParseSeed(s.URL)
-			if err != nil {
-				return nil, err
-			} else if len(sites) <= sitesListed && r.blocks.sightOf(seed) != words.Hidden {
-				sites = append(sites, describeSite(s, seed))
-			}
+	asked := site.WordsOf(wanted)
+	for found := range ledger.SiteRecords(r.cfg.Ledger, r.collection.Id, after) {
+		size := time.Duration(len(found.Record.Metadata) + len(found.Record.Url))
+		if err := r.account.pay(ctx, siteCost+size*time.Duration(len(asked))*byteCost); err != nil {
+			return nil, err
+		} else if found.Record.Unlisted || !asked.AreIn(found.Record) {
+			continue
 		}
-		err := r.account.pay(ctx, min(time.Since(began), 100*turn)) // Beyond that, the process was frozen.
-		if after = page.Next; err != nil || after == "" || len(sites) > sitesListed {
-			return sites, err
+		r.account.owed.Add(int64(listedCost))
+		s, err := site.Of(found.Record)
+		if err != nil {
+			return nil, err
+		}
+		seed, err := crawl.ParseSeed(s.URL)
+		if err != nil {
+			return nil, err
+		} else if r.blocks.sightOf(seed) != words.Hidden {
+			sites = append(sites, describeSite(s, seed))
+		}
+		if len(sites) > sitesListed {
+			break
 		}
 	}
+	return sites, nil
 }
 
 func describeSite(s site.Site, seed string) shownSite {

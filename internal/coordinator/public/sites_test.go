@@ -38,7 +38,7 @@ func TestASiteShowsOnlyTheDateOfACaptureThatReplayShows(t *testing.T) {
 		return get(t, 200, p+"/").says("last captured", 1).says("last captured "+dateOf(c), 1).says(p[strings.LastIndex(p, "/"):]+"/"+l.stamp(c, front), 1)
 	}
 	shows(old).says("About &lt;b&gt;Gazette", 1).says("<b>", 0).says("no capture to show", 1).says("uiet", 0).says("a-setting", 0).says("Edition", 0)
-	get(t, 200, p+"/?q=").says("Edition 1", 1)
+	get(t, 200, p+"/?q=").says("Edition", 1)
 	get(t, 200, p+"/?sites=law+GONE").says("<h3>", 1)
 	get(t, 200, p+"/?sites=quiet").says("<h3>", 0)
 

@@ -3,6 +3,7 @@
 package site
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -196,7 +197,18 @@ var errNotUTF8 = errors.New("it is not text in UTF-8; in the spreadsheet, save t
 // elementNames finds the names in metadata as JSON. A quote within a text has a backslash before it.
 var elementNames = regexp.MustCompile(`[{,]"[a-z]+":`)
 
-// Text returns a record's URL and the texts of its metadata, to look for words in.
-func Text(record *wire.SiteRecord) []byte {
-	return append(elementNames.ReplaceAllLiteral(record.Metadata, []byte(" ")), record.Url...)
+// Words are what a user looks for among sites.
+type Words [][]byte
+
+// WordsOf takes any letter case.
+func WordsOf(text string) Words { return bytes.Fields([]byte(strings.ToLower(text))) }
+
+// AreIn reports whether each is in a record's URL, or in the texts of its metadata.
+func (words Words) AreIn(record *wire.SiteRecord) bool {
+	areIn := func(metadata []byte) bool {
+		text := bytes.ToLower(slices.Concat(metadata, []byte(record.Url)))
+		return !slices.ContainsFunc(words, func(word []byte) bool { return !bytes.Contains(text, word) })
+	}
+	// Taking the names out costs most, and few records get that far.
+	return len(words) == 0 || areIn(record.Metadata) && areIn(elementNames.ReplaceAllLiteral(record.Metadata, []byte(" ")))
 }
