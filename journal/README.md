@@ -265,6 +265,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 267 | [A crowded bucket takes turns with the rest of the ring](267-a-crowded-bucket-takes-turns.md) |
 | 319 | [No small change keeps a forerunner from using up a link](319-links-that-a-forerunner-uses-up.md) |
 | 335 | [A chain of redirects crosses parts by letters](335-letters-between-parts.md) |
+| 336 | [The root divides `max_slots` among the parts](336-the-root-divides-max-slots.md) |
 | 270 | [A divided crawl has a head for each part, and one record](270-a-head-for-each-part.md) |
 | 271 | [The model of a divided crawl, with garbage and redirects](271-the-model-with-garbage-and-redirects.md) |
 | 272 | [A part for every two workers, and a split when shedding is not enough](272-how-many-parts-and-when-to-split.md) |

@@ -115,6 +115,57 @@ func TestMaxPagesIsExactAmidKillsOfPartsRootsAndLeadersAndARestore(t *testing.T)
 	})
 }
 
+func TestADividedCrawlIsCancelledPromptlyJustAfterTheStoreHasFailed(t *testing.T) {
+	t.Parallel()
+	forDividedSeeds(t, 2, someParts(), oneSlowGiant, func(r *run, _ *dice) {
+		r.sleep(15 * second)
+		r.during("the store is away", func() {
+			defer r.impose(failStore(everyone))()
+			u, asked := r.users[0], r.now()
+			u.locked(func() { u.cancelled = true })
+			got, err := insist(r.cluster, func(ctx context.Context, b *server.Server) (api.Crawl, error) {
+				return b.Crawls.CancelCrawl(ctx, u.caller(), u.id)
+			})
+			if took := r.now() - asked; got.State != crawl.Cancelled || took > 2*second {
+				r.breach("after %v it is %s: %v", took, got.State, err)
+			}
+		})
+		r.awaitCrawls()
+	})
+}
+
+func TestThePartsKeepAndUseAMaxSlotsThatIsSetLater(t *testing.T) {
+	t.Parallel()
+	forDividedSeeds(t, 2, []division{{parts: 3}, {parts: 5}}, oneSlowGiant, func(r *run, d *dice) {
+		u := r.users[0]
+		r.sleep(15 * second)
+		for _, limit := range []int{7, 1, 2} {
+			u.patch(func(s *crawl.Spec) { s.Limits.MaxSlots = &limit })
+			from := r.now() + 3*second // Requests that are open may end.
+			r.sleep(18 * second)
+			calmUntil := r.now()
+			r.during("a holder crashes", func() {
+				r.crash(d, pick(d, r.heads.holders(u.crawlID(), limit == 1)...))
+				r.sleep(15 * second)
+			})
+			var busy time.Duration
+			requests := slices.DeleteFunc(r.web.requests(), func(q request) bool { return q.start < from || !q.answered })
+			for _, q := range requests {
+				busy += max(min(q.end, calmUntil)-q.start, 0)
+				if open := len(slices.DeleteFunc(slices.Clone(requests), func(o request) bool { return o.start > q.start || o.end <= q.start })); open > limit {
+					r.breach("%d requests of %d were open at %v", open, limit, q.start)
+				}
+			}
+			used := float64(busy) / float64(calmUntil-from)
+			if t.Logf("%.2f of %d slots were in use", used, limit); used < float64(limit)/2 {
+				r.breach("only %.2f of %d slots were in use", used, limit)
+			}
+		}
+		u.patch(func(s *crawl.Spec) { s.Limits.MaxSlots = nil })
+		r.awaitCrawls()
+	})
+}
+
 // oneSlowGiant leaves one crawl, which has work in every part for a minute.
 func oneSlowGiant(r *run) {
 	u := r.users[0]

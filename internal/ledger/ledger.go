@@ -66,9 +66,9 @@ var (
 // SafeRunning is how many running crawls a tenant can keep although the cluster is full.
 const SafeRunning = rules.SafeRunning
 
-// backupPatience is how long answers wait for a backup that makes no progress. It
+// BackupPatience is how long answers wait for a backup that makes no progress. It
 // leaves time for the rest of a call within the second that the API promises.
-const backupPatience = 900 * time.Millisecond
+const BackupPatience = 900 * time.Millisecond
 
 // Config is what a Ledger needs.
 type Config struct {
@@ -183,10 +183,10 @@ func (l *Ledger) Sync(ctx context.Context, consistency Consistency) error {
 }
 
 // AllowBackup waits for the backup to have all that this coordinator knows. It gives up when the
-// backup has been stuck for backupPatience, so during an outage it does not wait at all.
+// backup has been stuck for BackupPatience, so during an outage it does not wait at all.
 func (l *Ledger) AllowBackup(ctx context.Context) {
 	change, since := View2(l, (*rules.Backup).LastChange)
-	l.backedUpBy(ctx, change, since.Add(backupPatience))
+	l.backedUpBy(ctx, change, since.Add(BackupPatience))
 }
 
 // backedUpBy reports whether the store gets a change before a deadline.
@@ -237,7 +237,7 @@ func (l *Ledger) awaitShown(ctx context.Context, shown func(*rules.State) bool) 
 		if w := l.backup.Load(); w == nil || (*w).StoreStalls() {
 			break
 		}
-		if !wait.Sleep(ctx, backupPatience/20) {
+		if !wait.Sleep(ctx, BackupPatience/20) {
 			return fmt.Errorf("%w: the crawl's last changes have yet to be confirmed", ErrUnavailable)
 		}
 	}

@@ -14,6 +14,7 @@ type Allowance struct {
 	crawl.Limits
 
 	ceiling        int64 // the partition may have saved so many pages: see grant.go
+	slots          int   // it may have so many visits open, if the crawl has max_slots
 	savedElsewhere int64 // by other partitions
 	archived       int64 // pages that the root has committed
 }
@@ -21,6 +22,18 @@ type Allowance struct {
 func newAllowance() Allowance { return Allowance{ceiling: math.MaxInt64} }
 
 func limitsOf(spec *crawl.Spec) crawl.Limits { return spec.Limits }
+
+// follow takes the crawl's limits. A part has no slots until its root has divided them, and none again once there are fewer.
+func (a *Allowance) follow(limits crawl.Limits, isPart bool) {
+	switch was, is := a.MaxSlots, limits.MaxSlots; {
+	case is == nil:
+	case !isPart:
+		a.slots = *is
+	case was == nil || *is < *was:
+		a.slots = 0
+	}
+	a.Limits = limits
+}
 
 // hear takes what a root says of the other partitions, and how many pages it has committed.
 func (a *Allowance) hear(others *wire.Totals, archived int64) {

@@ -78,7 +78,8 @@ func (p *Partition) applyAssignment(a *wire.Assignment) error {
 	p.cfg.Memory.SetWeight(spec.Weight, int(a.Owner.GetTotalWeight()))
 	p.version, p.run, p.spec, p.lists, p.terms = a.Version, a.Run, spec, a.Lists, terms
 	p.owner, p.permits.exclusions.steps = a.Owner, stepsPerVisit
-	p.seedRoutes, p.allowance.Limits = spec.SeedRoutes(), limitsOf(&spec)
+	p.seedRoutes = spec.SeedRoutes()
+	p.allowance.follow(limitsOf(&spec), p.isDivided())
 	return nil
 }
 

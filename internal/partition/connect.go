@@ -87,7 +87,8 @@ func (p *Partition) connect() {
 		changes: &p.commitLog.changes, closed: &p.departure.closed, commits: &p.departure.commits, handOver: &p.departure.handOver,
 		limits: &p.budget.limits, queue: &p.hosts.queue, redirects: &p.chains.redirects, renders: p.intake.renders,
 		rereads: p.intake.rereads, reserved: &p.lender.reserved, files: &p.intake.files, stopBy: &p.departure.stopBy,
-		budget: &p.budget, carryover: &p.carryover, chains: &p.chains, departure: &p.departure, jars: &p.jars, results: &p.results,
+		budget: &p.budget, carryover: &p.carryover, chains: &p.chains, departure: &p.departure, jars: &p.jars,
+		lender: &p.lender, results: &p.results,
 	}
 	p.departure.departureNeeds = departureNeeds{
 		common: &p.common, durables: durables,

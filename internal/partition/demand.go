@@ -45,8 +45,8 @@ func (p *commitLog) measureDemand(now time.Time) *wire.Demand {
 		Divisible: p.isDivisible(), Discovered: p.post.Seen(),
 	}
 	why := crawl.ByPoliteness
-	if limit := p.allowance.MaxSlots; limit != nil && slots >= float64(*limit) {
-		d.Slots, why = float64(*limit), crawl.ByMaxSlots
+	if allowed := float64(max(p.allowance.slots, 1)); p.allowance.MaxSlots != nil && slots >= allowed {
+		d.Slots, why = allowed, crawl.ByMaxSlots
 	}
 	if left, limited := p.allowance.pagesLeft(p.counts.Saved); limited && d.Slots > float64(left) {
 		d.Slots, why = float64(max(0, left)), crawl.ByMaxPages

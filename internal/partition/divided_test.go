@@ -348,6 +348,9 @@ func TestADividedCrawlStopsItsLinksAtItsOtherLimits(t *testing.T) {
 			if pending <= maxFrontier || pending > maxFrontier*3/2 {
 				t.Errorf("it paused with %d URLs pending", pending)
 			}
+			if named := meshDomains + (2+pictures)*pages; end.Discovered != named {
+				t.Errorf("it paused with %d URLs discovered, and its pages name %d", end.Discovered, named)
+			}
 		case end.Saved != (1+pictures)*pages || end.Skips[reason] != pending || d.warnings()[string(crawl.WarnCrawlLimit)] != pending:
 			t.Errorf("it saved %d pages, and ended at %v", pages, end)
 		case reason == string(crawl.StopBytes) && (end.ArchiveBytes < maxBytes || pictures == 0 && end.ArchiveBytes > maxBytes*11/10):

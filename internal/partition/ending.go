@@ -30,6 +30,8 @@ func (p *departure) ending() (wire.Ending, string) {
 		return wire.Ending_FINISH, crawl.ReasonMaxPages
 	case p.hasNothingToFetch(stats) && p.allAreIdle(stats):
 		return wire.Ending_FINISH, p.budget.finishReason()
+	case p.overFrontier:
+		return wire.Ending_FINISH, crawl.ReasonMaxFrontier
 	case limits.MaxFrontier != nil && !p.isDivided() && stats.Pending-int64(len(p.redirects.awaited)) > *limits.MaxFrontier: // as shown: see discovered
 		return wire.Ending_PAUSE, crawl.ReasonMaxFrontier
 	case p.handOver.leaving:

@@ -5,7 +5,10 @@ package partition
 // When the root has none left to grant, each partition returns those that it is not about to use.
 
 import (
+	"math"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
 const (
@@ -78,5 +81,35 @@ func (p *division) returnSurplus(now time.Time) {
 		p.applyGrant()
 		p.changes.results++
 		p.cfg.RequestCommit()
+	}
+}
+
+// slotUse returns nil unless the crawl has max_slots. A partition wants none while it has no turn to come soon.
+func (p *division) slotUse(now time.Time) *wire.SlotUse {
+	limit := p.allowance.MaxSlots
+	if limit == nil {
+		return nil
+	}
+	use := &wire.SlotUse{Limit: int64(*limit), Allowed: int64(p.allowance.slots), Open: int64(len(p.queue.turns))}
+	if use.Wanted = use.Open; *p.closed || !p.stopBy.IsZero() {
+		return use
+	}
+	if granted, limited := p.allowance.pagesGranted(p.counts.Saved); limited && granted <= 0 {
+		return use
+	}
+	if turn := p.table.NextAt(now); use.Open > 0 || !turn.IsZero() && turn.Before(now.Add(dueWithin)) {
+		demand, _ := p.table.Demand(now)
+		use.Wanted = max(use.Open, int64(math.Ceil(demand)), 1)
+	}
+	return use
+}
+
+// takeSlots follows an answer, and ends the visits if they are too many.
+func (p *division) takeSlots(a *wire.PartAnswer) {
+	if limit := p.allowance.MaxSlots; limit == nil || int64(*limit) != a.SlotsLimit {
+		return
+	}
+	if p.allowance.slots = int(a.SlotsAllowed); len(p.queue.turns) > p.allowance.slots {
+		p.lender.recallAll()
 	}
 }

@@ -50,10 +50,10 @@ func (p *lender) pagesAllowed() int {
 		return 0
 	}
 	room := p.budget.frontierRoom()
-	if limit := p.allowance.MaxSlots; limit != nil {
+	if p.allowance.MaxSlots != nil {
 		// Counting visits enforces the limit across workers with no further
 		// protocol, provided that a visit does not rest: see visitSize.
-		if len(p.queue.turns) >= *limit {
+		if len(p.queue.turns) >= p.allowance.slots {
 			return 0
 		}
 	}

@@ -261,9 +261,12 @@ func (p *budget) frontierRoom() int64 {
 	if limit == nil {
 		return plenty
 	}
-	stats := p.frontier.Stats()
-	room := int64(float64(p.shareOf(*limit-stats.Pending-stats.Unsieved-p.others.GetPending()))/2/max(p.limits.linksPerPage, 1)) - *p.reserved
-	if stats.Unsieved+*p.reserved == 0 {
+	stats, uncounted := p.frontier.Stats(), *p.reserved
+	if !p.heard.IsZero() { // The root has yet to see the mail of these.
+		uncounted += p.counts.Saved + p.counts.Failed - p.adoptedURLs
+	}
+	room := int64(float64(p.shareOf(*limit-stats.Pending-stats.Unsieved-p.others.GetPending()))/2/max(p.limits.linksPerPage, 1)) - uncounted
+	if stats.Unsieved+uncounted == 0 {
 		room = max(room, 1)
 	}
 	return min(max(room, 0), plenty)

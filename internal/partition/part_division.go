@@ -59,6 +59,9 @@ type divisionNeeds struct {
 	jars interface {
 		keepConsent(now time.Time, set cookies.List)
 	}
+	lender interface {
+		recallAll()
+	}
 	results interface {
 		expiringHosts() []uint64
 	}
@@ -83,6 +86,7 @@ type elsewhere struct {
 	adoptedURLs  int64     // likewise, saved or given up
 	oldestMail   int64     // the sequence of its first batch that is not confirmed, or zero
 	restIsHalted bool      // another partition has an outage, or the root does not answer
+	overFrontier bool      // the root is about to pause the crawl
 	mailedEmbeds int64     // in that mail
 	isAhead      bool      // it has so much that is not confirmed that it must wait for the root
 	heard        time.Time // when the root last answered this holder

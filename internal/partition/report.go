@@ -57,7 +57,8 @@ func (p *division) status(now time.Time) *wire.PartStatus {
 		Working:  mayGoOn || q.inPhase[working]+q.inPhase[resting] > 0 || q.window.unfinished() > 0,
 		Own:      stats.Unread || q.ownHosts > 0 || q.window.own() > 0,
 		Asking:   mayGoOn || p.hasMailOut() || !p.chains.onlyRedirectsAreLeft() || p.redirects.due,
-		Pending:  max(stats.Pending-int64(len(p.redirects.awaited)), 0),
+		Pending:  max(stats.Pending+stats.Unsieved-int64(len(p.redirects.awaited)), 0),
+		Slots:    p.slotUse(now),
 		Files:    p.files.report(p.common), ExpiringAt: p.results.expiringHosts(),
 		Embeds: q.reserve.waiting + p.frontier.UnreportedEmbeds() + unsentEmbeds,
 	}
@@ -131,6 +132,8 @@ func (p *division) follow(now time.Time, a *wire.PartAnswer) {
 		p.grant.pages, p.redirects.due = a.Granted, true
 		p.applyGrant()
 	}
+	p.overFrontier = a.OverFrontier
+	p.takeSlots(a)
 	if a.Short {
 		p.returnSurplus(now)
 	}

@@ -187,9 +187,10 @@ type PartStatus struct {
 	Working       bool        `protobuf:"varint,7,opt,name=working,proto3" json:"working,omitempty"`   // it has hosts that are not overdue
 	Own           bool        `protobuf:"varint,8,opt,name=own,proto3" json:"own,omitempty"`           // it has work at hosts that are no third parties
 	Asking        bool        `protobuf:"varint,335,opt,name=asking,proto3" json:"asking,omitempty"`   // it has more to do than to wait for the targets of redirects
-	Pending       int64       `protobuf:"varint,9,opt,name=pending,proto3" json:"pending,omitempty"`   // URLs
+	Pending       int64       `protobuf:"varint,9,opt,name=pending,proto3" json:"pending,omitempty"`   // URLs, and links that are yet to be sieved
 	Embeds        int64       `protobuf:"varint,10,opt,name=embeds,proto3" json:"embeds,omitempty"`    // pending or unsieved
 	Files         *FilePlaces `protobuf:"bytes,13,opt,name=files,proto3" json:"files,omitempty"`
+	Slots         *SlotUse    `protobuf:"bytes,336,opt,name=slots,proto3" json:"slots,omitempty"`                                     // if it has max_slots
 	ExpiringAt    []uint64    `protobuf:"fixed64,14,rep,packed,name=expiring_at,json=expiringAt,proto3" json:"expiring_at,omitempty"` // the digests of some hosts at which URLs wait that expire
 	Granted       int64       `protobuf:"varint,11,opt,name=granted,proto3" json:"granted,omitempty"`                                 // the most that it has heard of, under state.limit_version
 	Wanted        int64       `protobuf:"varint,12,opt,name=wanted,proto3" json:"wanted,omitempty"`                                   // pages beyond that, which it could save in the next few seconds
@@ -325,6 +326,13 @@ func (x *PartStatus) GetFiles() *FilePlaces {
 	return nil
 }
 
+func (x *PartStatus) GetSlots() *SlotUse {
+	if x != nil {
+		return x.Slots
+	}
+	return nil
+}
+
 func (x *PartStatus) GetExpiringAt() []uint64 {
 	if x != nil {
 		return x.ExpiringAt
@@ -407,6 +415,75 @@ func (x *FilePlaces) GetLimit() int64 {
 	return 0
 }
 
+// SlotUse is what a part has of max_slots.
+type SlotUse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Limit         int64                  `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`     // of the crawl, as the part knows it
+	Allowed       int64                  `protobuf:"varint,2,opt,name=allowed,proto3" json:"allowed,omitempty"` // by the last answer that it has followed
+	Open          int64                  `protobuf:"varint,3,opt,name=open,proto3" json:"open,omitempty"`       // visits
+	Wanted        int64                  `protobuf:"varint,4,opt,name=wanted,proto3" json:"wanted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlotUse) Reset() {
+	*x = SlotUse{}
+	mi := &file_root_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlotUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlotUse) ProtoMessage() {}
+
+func (x *SlotUse) ProtoReflect() protoreflect.Message {
+	mi := &file_root_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlotUse.ProtoReflect.Descriptor instead.
+func (*SlotUse) Descriptor() ([]byte, []int) {
+	return file_root_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SlotUse) GetLimit() int64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *SlotUse) GetAllowed() int64 {
+	if x != nil {
+		return x.Allowed
+	}
+	return 0
+}
+
+func (x *SlotUse) GetOpen() int64 {
+	if x != nil {
+		return x.Open
+	}
+	return 0
+}
+
+func (x *SlotUse) GetWanted() int64 {
+	if x != nil {
+		return x.Wanted
+	}
+	return 0
+}
+
 // A PartAnswer is the root's answer to a report.
 type PartAnswer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -424,16 +501,19 @@ type PartAnswer struct {
 	MailHeld        int64   `protobuf:"varint,11,opt,name=mail_held,json=mailHeld,proto3" json:"mail_held,omitempty"` // the next report need not repeat the batches up to this one. A new root lowers it
 	Mail            []*Mail `protobuf:"bytes,12,rep,name=mail,proto3" json:"mail,omitempty"`
 	Others          *Totals `protobuf:"bytes,13,opt,name=others,proto3" json:"others,omitempty"`
-	FilesAllowed    int64   `protobuf:"varint,16,opt,name=files_allowed,json=filesAllowed,proto3" json:"files_allowed,omitempty"` // the FilePlaces that the part may have taken. Only the root's memory has this
-	Short           bool    `protobuf:"varint,14,opt,name=short,proto3" json:"short,omitempty"`                                   // some part wants pages and none are free, so this one should return those that it cannot use at once
-	Settled         int64   `protobuf:"varint,15,opt,name=settled,proto3" json:"settled,omitempty"`                               // the URLs that the crawl has saved or given up, as the root has committed them
+	FilesAllowed    int64   `protobuf:"varint,16,opt,name=files_allowed,json=filesAllowed,proto3" json:"files_allowed,omitempty"`  // the FilePlaces that the part may have taken. Only the root's memory has this
+	SlotsAllowed    int64   `protobuf:"varint,335,opt,name=slots_allowed,json=slotsAllowed,proto3" json:"slots_allowed,omitempty"` // likewise: the visits that the part may have open, if its max_slots is slots_limit
+	SlotsLimit      int64   `protobuf:"varint,336,opt,name=slots_limit,json=slotsLimit,proto3" json:"slots_limit,omitempty"`
+	OverFrontier    bool    `protobuf:"varint,337,opt,name=over_frontier,json=overFrontier,proto3" json:"over_frontier,omitempty"` // the crawl is beyond max_frontier, so the part must stop, and count its links
+	Short           bool    `protobuf:"varint,14,opt,name=short,proto3" json:"short,omitempty"`                                    // some part wants pages and none are free, so this one should return those that it cannot use at once
+	Settled         int64   `protobuf:"varint,15,opt,name=settled,proto3" json:"settled,omitempty"`                                // the URLs that the crawl has saved or given up, as the root has committed them
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PartAnswer) Reset() {
 	*x = PartAnswer{}
-	mi := &file_root_proto_msgTypes[3]
+	mi := &file_root_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +525,7 @@ func (x *PartAnswer) String() string {
 func (*PartAnswer) ProtoMessage() {}
 
 func (x *PartAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_root_proto_msgTypes[3]
+	mi := &file_root_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +538,7 @@ func (x *PartAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartAnswer.ProtoReflect.Descriptor instead.
 func (*PartAnswer) Descriptor() ([]byte, []int) {
-	return file_root_proto_rawDescGZIP(), []int{3}
+	return file_root_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PartAnswer) GetEpoch() int64 {
@@ -559,6 +639,27 @@ func (x *PartAnswer) GetFilesAllowed() int64 {
 	return 0
 }
 
+func (x *PartAnswer) GetSlotsAllowed() int64 {
+	if x != nil {
+		return x.SlotsAllowed
+	}
+	return 0
+}
+
+func (x *PartAnswer) GetSlotsLimit() int64 {
+	if x != nil {
+		return x.SlotsLimit
+	}
+	return 0
+}
+
+func (x *PartAnswer) GetOverFrontier() bool {
+	if x != nil {
+		return x.OverFrontier
+	}
+	return false
+}
+
 func (x *PartAnswer) GetShort() bool {
 	if x != nil {
 		return x.Short
@@ -584,7 +685,7 @@ type Mail struct {
 
 func (x *Mail) Reset() {
 	*x = Mail{}
-	mi := &file_root_proto_msgTypes[4]
+	mi := &file_root_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +697,7 @@ func (x *Mail) String() string {
 func (*Mail) ProtoMessage() {}
 
 func (x *Mail) ProtoReflect() protoreflect.Message {
-	mi := &file_root_proto_msgTypes[4]
+	mi := &file_root_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +710,7 @@ func (x *Mail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mail.ProtoReflect.Descriptor instead.
 func (*Mail) Descriptor() ([]byte, []int) {
-	return file_root_proto_rawDescGZIP(), []int{4}
+	return file_root_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Mail) GetFrom() int32 {
@@ -635,8 +736,8 @@ type Totals struct {
 	ArchiveBytes int64                  `protobuf:"varint,4,opt,name=archive_bytes,json=archiveBytes,proto3" json:"archive_bytes,omitempty"` // what the crawl's archive is longer than the asking part's own
 	LinkedFiles  int64                  `protobuf:"varint,5,opt,name=linked_files,json=linkedFiles,proto3" json:"linked_files,omitempty"`
 	Tiles        int64                  `protobuf:"varint,6,opt,name=tiles,proto3" json:"tiles,omitempty"`
-	Pending      int64                  `protobuf:"varint,7,opt,name=pending,proto3" json:"pending,omitempty"`
-	Embeds       int64                  `protobuf:"varint,8,opt,name=embeds,proto3" json:"embeds,omitempty"` // those in anybody's mail too
+	Pending      int64                  `protobuf:"varint,7,opt,name=pending,proto3" json:"pending,omitempty"` // the links in anybody's mail too
+	Embeds       int64                  `protobuf:"varint,8,opt,name=embeds,proto3" json:"embeds,omitempty"`   // those in anybody's mail too
 	// As in PartStatus. All are true while the root has not heard of some part, or any mail is on its way.
 	Fetching      bool     `protobuf:"varint,9,opt,name=fetching,proto3" json:"fetching,omitempty"`
 	Working       bool     `protobuf:"varint,10,opt,name=working,proto3" json:"working,omitempty"`
@@ -651,7 +752,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_root_proto_msgTypes[5]
+	mi := &file_root_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +764,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_root_proto_msgTypes[5]
+	mi := &file_root_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +777,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_root_proto_rawDescGZIP(), []int{5}
+	return file_root_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Totals) GetParts() int32 {
@@ -813,7 +914,7 @@ const file_root_proto_rawDesc = "" +
 	"\n" +
 	"TakenEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xec\x03\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x97\x04\n" +
 	"\n" +
 	"PartStatus\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x12\n" +
@@ -832,7 +933,8 @@ const file_root_proto_rawDesc = "" +
 	"\apending\x18\t \x01(\x03R\apending\x12\x16\n" +
 	"\x06embeds\x18\n" +
 	" \x01(\x03R\x06embeds\x12+\n" +
-	"\x05files\x18\r \x01(\v2\x15.fairshare.FilePlacesR\x05files\x12\x1f\n" +
+	"\x05files\x18\r \x01(\v2\x15.fairshare.FilePlacesR\x05files\x12)\n" +
+	"\x05slots\x18\xd0\x02 \x01(\v2\x12.fairshare.SlotUseR\x05slots\x12\x1f\n" +
 	"\vexpiring_at\x18\x0e \x03(\x06R\n" +
 	"expiringAt\x12\x18\n" +
 	"\agranted\x18\v \x01(\x03R\agranted\x12\x16\n" +
@@ -841,7 +943,12 @@ const file_root_proto_rawDesc = "" +
 	"FilePlaces\x12\x14\n" +
 	"\x05taken\x18\x01 \x01(\x03R\x05taken\x12\x16\n" +
 	"\x06wanted\x18\x02 \x01(\x03R\x06wanted\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\x03R\x05limit\"\x97\x04\n" +
+	"\x05limit\x18\x03 \x01(\x03R\x05limit\"e\n" +
+	"\aSlotUse\x12\x14\n" +
+	"\x05limit\x18\x01 \x01(\x03R\x05limit\x12\x18\n" +
+	"\aallowed\x18\x02 \x01(\x03R\aallowed\x12\x12\n" +
+	"\x04open\x18\x03 \x01(\x03R\x04open\x12\x16\n" +
+	"\x06wanted\x18\x04 \x01(\x03R\x06wanted\"\x85\x05\n" +
 	"\n" +
 	"PartAnswer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12)\n" +
@@ -858,7 +965,11 @@ const file_root_proto_rawDesc = "" +
 	"\tmail_held\x18\v \x01(\x03R\bmailHeld\x12#\n" +
 	"\x04mail\x18\f \x03(\v2\x0f.fairshare.MailR\x04mail\x12)\n" +
 	"\x06others\x18\r \x01(\v2\x11.fairshare.TotalsR\x06others\x12#\n" +
-	"\rfiles_allowed\x18\x10 \x01(\x03R\ffilesAllowed\x12\x14\n" +
+	"\rfiles_allowed\x18\x10 \x01(\x03R\ffilesAllowed\x12$\n" +
+	"\rslots_allowed\x18\xcf\x02 \x01(\x03R\fslotsAllowed\x12 \n" +
+	"\vslots_limit\x18\xd0\x02 \x01(\x03R\n" +
+	"slotsLimit\x12$\n" +
+	"\rover_frontier\x18\xd1\x02 \x01(\bR\foverFrontier\x12\x14\n" +
 	"\x05short\x18\x0e \x01(\bR\x05short\x12\x18\n" +
 	"\asettled\x18\x0f \x01(\x03R\asettled\"F\n" +
 	"\x04Mail\x12\x12\n" +
@@ -895,38 +1006,40 @@ func file_root_proto_rawDescGZIP() []byte {
 	return file_root_proto_rawDescData
 }
 
-var file_root_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_root_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_root_proto_goTypes = []any{
 	(*PartReport)(nil), // 0: fairshare.PartReport
 	(*PartStatus)(nil), // 1: fairshare.PartStatus
 	(*FilePlaces)(nil), // 2: fairshare.FilePlaces
-	(*PartAnswer)(nil), // 3: fairshare.PartAnswer
-	(*Mail)(nil),       // 4: fairshare.Mail
-	(*Totals)(nil),     // 5: fairshare.Totals
-	nil,                // 6: fairshare.PartReport.TakenEntry
-	(*Position)(nil),   // 7: fairshare.Position
-	(*PartState)(nil),  // 8: fairshare.PartState
-	(*Span)(nil),       // 9: fairshare.Span
-	(*Batch)(nil),      // 10: fairshare.Batch
-	(*Conclusion)(nil), // 11: fairshare.Conclusion
+	(*SlotUse)(nil),    // 3: fairshare.SlotUse
+	(*PartAnswer)(nil), // 4: fairshare.PartAnswer
+	(*Mail)(nil),       // 5: fairshare.Mail
+	(*Totals)(nil),     // 6: fairshare.Totals
+	nil,                // 7: fairshare.PartReport.TakenEntry
+	(*Position)(nil),   // 8: fairshare.Position
+	(*PartState)(nil),  // 9: fairshare.PartState
+	(*Span)(nil),       // 10: fairshare.Span
+	(*Batch)(nil),      // 11: fairshare.Batch
+	(*Conclusion)(nil), // 12: fairshare.Conclusion
 }
 var file_root_proto_depIdxs = []int32{
-	7,  // 0: fairshare.PartReport.position:type_name -> fairshare.Position
-	8,  // 1: fairshare.PartReport.state:type_name -> fairshare.PartState
-	9,  // 2: fairshare.PartReport.spans:type_name -> fairshare.Span
-	10, // 3: fairshare.PartReport.outbox:type_name -> fairshare.Batch
-	6,  // 4: fairshare.PartReport.taken:type_name -> fairshare.PartReport.TakenEntry
+	8,  // 0: fairshare.PartReport.position:type_name -> fairshare.Position
+	9,  // 1: fairshare.PartReport.state:type_name -> fairshare.PartState
+	10, // 2: fairshare.PartReport.spans:type_name -> fairshare.Span
+	11, // 3: fairshare.PartReport.outbox:type_name -> fairshare.Batch
+	7,  // 4: fairshare.PartReport.taken:type_name -> fairshare.PartReport.TakenEntry
 	1,  // 5: fairshare.PartReport.status:type_name -> fairshare.PartStatus
-	11, // 6: fairshare.PartStatus.conclusion:type_name -> fairshare.Conclusion
+	12, // 6: fairshare.PartStatus.conclusion:type_name -> fairshare.Conclusion
 	2,  // 7: fairshare.PartStatus.files:type_name -> fairshare.FilePlaces
-	4,  // 8: fairshare.PartAnswer.mail:type_name -> fairshare.Mail
-	5,  // 9: fairshare.PartAnswer.others:type_name -> fairshare.Totals
-	10, // 10: fairshare.Mail.batches:type_name -> fairshare.Batch
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	3,  // 8: fairshare.PartStatus.slots:type_name -> fairshare.SlotUse
+	5,  // 9: fairshare.PartAnswer.mail:type_name -> fairshare.Mail
+	6,  // 10: fairshare.PartAnswer.others:type_name -> fairshare.Totals
+	11, // 11: fairshare.Mail.batches:type_name -> fairshare.Batch
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_root_proto_init() }
@@ -942,7 +1055,7 @@ func file_root_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_root_proto_rawDesc), len(file_root_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,7 +1,6 @@
 # 2728. A divided crawl that is paused has not counted the links between its parts
 
-Status: open
-Still wrong: While `max_frontier` has paused a divided crawl, its `discovered` and `pending` lack the links that were on their way between parts. No link is lost.
+Status: mended
 
 **Found by** an independent check, which ran `lab/promises` with every crawl divided into three parts. Promise 34 broke.
 
@@ -9,6 +8,6 @@ Still wrong: While `max_frontier` has paused a divided crawl, its `discovered` a
 
 **Cause.** The root pauses the crawl by its last commit, as soon as the parts' pending URLs add up to more than the limit. It is then gone, so the mail is neither delivered nor counted. After a suspension the root stays until its parts have counted.
 
-**Fix.** None was attempted. The root should stop its parts first, and pause the crawl when they have taken all mail.
+**Fix.** The root tells its parts that the crawl is beyond the limit. They stop and count, and the root pauses the crawl by the rule with which it finishes one: all parts are done, and all mail is taken. The parts also slow down for the links in the mail now, as a whole crawl does for its unsieved links.
 
-**Test.** `TestAPausedCrawlHasCountedTheLinksInItsMail` in `internal/partition/root` is expected to fail.
+**Test.** `TestAPausedCrawlHasCountedTheLinksInItsMail` in `internal/partition/root`, and `TestADividedCrawlStopsItsLinksAtItsOtherLimits` in `internal/partition`.

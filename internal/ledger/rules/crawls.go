@@ -209,9 +209,6 @@ func (s *Crawls) Edit(t *Tx, id, key string, edit func(*crawl.Spec) error) error
 	if err := checkBounds(spec, limits); err != nil {
 		return err
 	}
-	if err := c.checkParts(&spec); err != nil {
-		return err
-	}
 	if saved := s.lowerMaxPages(t, c, record, spec.Limits.MaxPages); spec.Limits.MaxPages != nil && *spec.Limits.MaxPages < saved {
 		return &BoundError{"limits.max_pages", fmt.Sprintf("%d pages are saved already", saved)}
 	}

@@ -144,7 +144,7 @@ func (s *Workers) Assignments(request *wire.WatchRequest, now time.Time) (reply 
 			break // the next call brings the rest at once
 		}
 		bytes += proto.Size(c.record) + proto.Size(c.head) + SeedBytes(c.seeds)
-		specs = append(specs, s.crawls.specOfPartition(c))
+		specs = append(specs, s.crawls.boundSpec(c))
 		reply.Changed = append(reply.Changed, &wire.Assignment{
 			Crawl: c.id, Version: s.version(c), Run: c.state() == crawl.Running && !c.record.Cancelling && !c.mustYield(), Head: c.head, Owner: s.crawls.owner(c), Lists: c.record.Lists,
 			Epoch: s.backup.epoch(), Inherited: s.backup.hasInheritedToken(c.head), StandbyAddress: s.standbyAddress(c.head),

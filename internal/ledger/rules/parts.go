@@ -9,7 +9,6 @@ package rules
 import (
 	"cmp"
 	"encoding/binary"
-	"fmt"
 	"slices"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -51,7 +50,7 @@ func (a *Admission) enterInParts(s Submission, record *wire.CrawlRecord, root *w
 }
 
 // partsFor returns the number of parts with which a crawl begins, or zero. One with max_slots stays whole, unless a test divides
-// every crawl: its idle parts would leave their slots unused, and the limit could not be lowered below their number.
+// every crawl: parts keep a low limit less busy than one holder does.
 func (a *Admission) partsFor(s Submission) int {
 	parts := a.config.Parts
 	if list := a.seedLists.listed(s.SeedList); parts == 0 && list.GetDomains() > wholeDomains && s.Spec.Limits.MaxSlots == nil {
@@ -60,24 +59,7 @@ func (a *Admission) partsFor(s Submission) int {
 	if slots := s.Spec.Limits.MaxSlots; !mayBeDivided(&s.Spec) || slots != nil && *slots == 1 {
 		return 0
 	}
-	return min(parts, mostParts, *cmp.Or(s.Spec.Limits.MaxSlots, &parts))
-}
-
-// checkParts refuses a change that a divided crawl could not follow.
-func (c *crawlState) checkParts(spec *crawl.Spec) error {
-	if slots := spec.Limits.MaxSlots; slots != nil && *slots < len(c.parts) {
-		return &BoundError{"limits.max_slots", fmt.Sprintf("the crawl is divided into %d parts, and each needs one", len(c.parts))}
-	}
-	return nil
-}
-
-// specOfPartition gives each part an even share of max_slots, so that the limit holds although no holder knows of the others' requests.
-func (s *Crawls) specOfPartition(c *crawlState) crawl.Spec {
-	spec := s.boundSpec(c)
-	if slots := spec.Limits.MaxSlots; slots != nil && c.isPart() {
-		spec.Limits.MaxSlots = new((*slots + slices.Index(c.root.parts, c)) / len(c.root.parts))
-	}
-	return spec
+	return min(parts, mostParts)
 }
 
 // partHeads returns the latest heads of a crawl's parts.

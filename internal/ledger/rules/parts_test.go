@@ -11,7 +11,6 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -193,27 +192,10 @@ func TestALowerMaxPagesCountsUnadoptedPagesAndVoidsGrants(t *testing.T) {
 }
 
 func TestADividedCrawlTakesAMaxSlotsOfOne(t *testing.T) {
-	knownbug.Shows(t, "2791", newDividedBook(t).edit(func(spec *crawl.Spec) { spec.Limits.MaxSlots = new(1) }))
-}
-
-func TestThePartsSlotsAddUpToMaxSlots(t *testing.T) {
 	b := newDividedBook(t)
-	for slots := 1; slots < 12; slots++ {
-		if err := b.edit(func(spec *crawl.Spec) { spec.Limits.MaxSlots = &slots }); (err != nil) != (slots < 3) {
-			t.Fatalf("max_slots %d: %v", slots, err)
-		} else if err != nil {
-			continue
-		}
-		sum := 0
-		for n := 1; n <= 3; n++ {
-			_, spec := b.assignment(n)
-			if sum += *spec.Limits.MaxSlots; *spec.Limits.MaxSlots == 0 {
-				t.Errorf("of %d slots part %d has none", slots, n)
-			}
-		}
-		if sum != slots || *b.crawl(b.id).Spec.Limits.MaxSlots != slots {
-			t.Errorf("of %d slots the parts have %d", slots, sum)
-		}
+	b.check(b.edit(func(spec *crawl.Spec) { spec.Limits.MaxSlots = new(1) }))
+	if _, spec := b.assignment(3); *spec.Limits.MaxSlots != 1 {
+		t.Errorf("a part is told of %d", *spec.Limits.MaxSlots)
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 // mostPartsAfterSplits bounds the root's work, since each part has a cursor for every other.
 const mostPartsAfterSplits = 128
 
-// maySplit reports whether a partition's next release may split it. A crawl with max_slots stays as it is, since its parts' shares of those are fixed.
+// maySplit reports whether a partition's next release may split it. A crawl with max_slots stays as it is, as in partsFor.
 func (c *crawlState) maySplit() bool {
 	buckets, spec := bucketsOf(c.head), c.spec
 	spec.Seeds = c.seeds

@@ -89,24 +89,39 @@ func pending(at *wire.Position) int64 { return at.Discovered - at.Saved - at.Fai
 
 // ending says how the root should leave its holder, if it should.
 func (r *Root) ending(now time.Time) (wire.Ending, string) {
-	var saved, left int64
-	for _, p := range r.parts {
-		saved, left = saved+p.adopted.Position.Saved, left+pending(p.adopted.Position)
-	}
-	s := r.settings
-	atLimit := s.MaxPages != nil && saved >= *s.MaxPages
-	switch done := r.isDone(); {
+	switch s := r.settings; {
 	case !s.Run && r.partsHaveStopped(now):
 		return wire.Ending_RELEASE, ""
-	case !s.Run:
-	case done && atLimit:
+	case !s.Run, !r.isDone():
+	case r.hasAllPages():
 		return wire.Ending_FINISH, crawl.ReasonMaxPages
-	case done:
+	case !r.isGivenAsReason(crawl.ReasonMaxFrontier):
 		return wire.Ending_FINISH, r.finishReason()
-	case s.MaxFrontier != nil && left > *s.MaxFrontier && !atLimit:
+	case r.isOverFrontier():
 		return wire.Ending_PAUSE, crawl.ReasonMaxFrontier
 	}
 	return wire.Ending_KEEP, ""
+}
+
+func (r *Root) hasAllPages() bool {
+	var saved int64
+	for _, p := range r.parts {
+		saved += p.adopted.Position.Saved
+	}
+	return r.settings.MaxPages != nil && saved >= *r.settings.MaxPages
+}
+
+// isOverFrontier has the parts stop. The crawl is paused only once they are done, so that the links in its mail are counted.
+func (r *Root) isOverFrontier() bool {
+	var left int64
+	for _, p := range r.parts {
+		left += pending(p.adopted.Position)
+	}
+	return r.settings.MaxFrontier != nil && left > *r.settings.MaxFrontier && !r.hasAllPages()
+}
+
+func (r *Root) isGivenAsReason(why string) bool {
+	return slices.ContainsFunc(r.parts, func(p *part) bool { return p.status.Reason == why })
 }
 
 // isDone reports whether nothing more can happen in any part. Only mail or a change of the settings wakes one that is done.
@@ -115,13 +130,13 @@ func (r *Root) isDone() bool {
 	if !r.covers(adopted) || slices.ContainsFunc(r.parts, func(p *part) bool { return !p.status.GetDone() || p.status.Version != r.settings.Version }) {
 		return false
 	}
-	_, underWay := r.mailUnderWay()
+	_, _, underWay := r.mailUnderWay()
 	return !underWay || failpoint.On("finish-before-mail")
 }
 
 func (r *Root) finishReason() string {
 	for _, why := range []crawl.Skip{crawl.StopBytes, crawl.StopSeconds} {
-		if slices.ContainsFunc(r.parts, func(p *part) bool { return p.status.Reason == string(why) }) {
+		if r.isGivenAsReason(string(why)) {
 			return string(why)
 		}
 	}

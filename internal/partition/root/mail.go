@@ -29,6 +29,7 @@ type outbox struct {
 type batch struct {
 	sequence   int64
 	parcels    []*wire.Parcel // by bucket, so those for every part come first
+	links      int64
 	embeds     int64
 	reviewedAt int64 // one more than Root.commits, when forgetTaken last looked at it
 }
@@ -46,7 +47,7 @@ func (r *Root) holdMail(o *outbox, report *wire.PartReport) {
 		sorted := &batch{sequence: b.Sequence, parcels: slices.Clone(b.Parcels)}
 		slices.SortStableFunc(sorted.parcels, func(a, b *wire.Parcel) int { return cmp.Compare(a.Bucket, b.Bucket) })
 		for _, parcel := range b.Parcels {
-			sorted.embeds, r.mailBytes = sorted.embeds+parcel.Embeds, r.mailBytes+sizeOf(parcel)
+			sorted.links, sorted.embeds, r.mailBytes = sorted.links+parcel.Links, sorted.embeds+parcel.Embeds, r.mailBytes+sizeOf(parcel)
 		}
 		o.batches, o.held = append(o.batches, sorted), b.Sequence
 	}
@@ -100,7 +101,7 @@ func (r *Root) forgetTaken(from *part) {
 			}
 			isTaken := byAll || parcel.Bucket >= 0 && hasTaken(r.parts[owner].committed, from, b)
 			if isTaken {
-				b.embeds, r.mailBytes = b.embeds-parcel.Embeds, r.mailBytes-sizeOf(parcel)
+				b.links, b.embeds, r.mailBytes = b.links-parcel.Links, b.embeds-parcel.Embeds, r.mailBytes-sizeOf(parcel)
 			}
 			return isTaken
 		}))
@@ -112,18 +113,18 @@ func hasTaken(to *wire.AdoptedPart, from *part, b *batch) bool {
 	return to.State.GetCursors()[from.adopted.Number] >= b.sequence
 }
 
-// mailUnderWay reports whether any adopted commit may have mail that is not taken, and how many embeds such batches have.
-func (r *Root) mailUnderWay() (embeds int64, underWay bool) {
+// mailUnderWay reports whether any adopted commit may have mail that is not taken, and how many links and embeds such batches have.
+func (r *Root) mailUnderWay() (links, embeds int64, underWay bool) {
 	covered := r.covers(adopted)
 	for _, from := range r.parts {
 		underWay = underWay || from.held < from.adopted.State.GetLastBatch()
 		for _, b := range from.batches {
 			if !covered || !r.isTaken(adopted, from, b) {
-				embeds, underWay = embeds+b.embeds, true
+				links, embeds, underWay = links+b.links, embeds+b.embeds, true
 			}
 		}
 	}
-	return embeds, underWay
+	return links, embeds, underWay
 }
 
 // mailFor returns the batches after a receiver's cursors. It takes the senders in turn, so that none waits for another.

@@ -3,7 +3,7 @@
 // A divided crawl has parts, each of which fetches the domains in a range of buckets and commits to a head of its own.
 // Users see only the root's head. After each commit a part reports to the root, which *adopts* the commit:
 // it appends the commit's spans to the crawl's archive, and sums the parts' counts (sums.go).
-// The answer brings the part its mail (mail.go) and its pages under max_pages (grants.go).
+// The answer brings the part its mail (mail.go), its pages under max_pages (grants.go) and its slots (slots.go).
 //
 // Any report or answer may be lost, repeated or late, and any holder may die. Three rules make that harmless:
 //
@@ -47,8 +47,9 @@ type Settings struct {
 type Root struct {
 	settings Settings
 	opened   time.Time
-	heard    map[int32]time.Time // when each part last reported, even if it had nothing to adopt
-	stopping time.Time           // since when the crawl is not to run, or zero
+	heard    map[int32]time.Time  // when each part last reported, even if it had nothing to adopt
+	slots    map[int32]*slotClaim // likewise
+	stopping time.Time            // since when the crawl is not to run, or zero
 
 	parts    []*part        // by their first buckets
 	spans    []*wire.Span   // adopted, and not yet in a commit
@@ -74,7 +75,7 @@ type part struct {
 
 // Open returns a root as its log has left it.
 func Open(now time.Time, s Settings, position *wire.Position, log []*wire.LogEntry) *Root {
-	r := &Root{opened: now, heard: map[int32]time.Time{}, position: position, archiveBytes: position.GetArchiveBytes()}
+	r := &Root{opened: now, heard: map[int32]time.Time{}, slots: map[int32]*slotClaim{}, position: position, archiveBytes: position.GetArchiveBytes()}
 	latest := map[int32]*wire.AdoptedPart{}
 	for _, entry := range log {
 		for _, a := range entry.Adopted {
@@ -123,6 +124,7 @@ func numberOf(report *wire.PartReport) int32 { return int32(wire.PartitionID(rep
 // Adopt takes a report of the root's epoch, unless the root has had a later one.
 func (r *Root) Adopt(now time.Time, report *wire.PartReport) error {
 	r.heard[numberOf(report)] = now
+	r.allowSlots(now, report)
 	p := r.find(numberOf(report))
 	if report.Position.GetSequence() == 0 || p == nil && r.overlaps(report) || p != nil && !p.precedes(report) {
 		return nil
@@ -219,6 +221,10 @@ func (r *Root) covers(of view) bool {
 func (r *Root) Answer(now time.Time, report *wire.PartReport) *wire.PartAnswer {
 	answer := &wire.PartAnswer{Epoch: report.Epoch, ArchiveBytes: r.position.GetArchiveBytes(), Saved: r.position.GetSaved(), RanMs: r.position.GetRanMs()}
 	answer.Settled = r.position.GetSaved() + r.position.GetFailed()
+	if c := r.slots[numberOf(report)]; c != nil && c.token == report.Token {
+		answer.SlotsAllowed, answer.SlotsLimit = c.allowed, c.GetLimit()
+	}
+	answer.OverFrontier = r.isOverFrontier()
 	p := r.find(numberOf(report))
 	if answer.Others = r.totalsBeside(now, p); p == nil {
 		return answer
@@ -249,9 +255,9 @@ func embedsLeft(at *wire.Position) int64 {
 const maxExpiringAt = 1024
 
 func (r *Root) totalsBeside(now time.Time, asker *part) *wire.Totals {
-	embeds, underWay := r.mailUnderWay()
+	links, embeds, underWay := r.mailUnderWay()
 	unsure := underWay || !r.covers(adopted)
-	t := &wire.Totals{Parts: int32(r.partCount() - 1), ArchiveBytes: r.archiveBytes, Embeds: embeds, Fetching: unsure, Working: unsure, Own: unsure, Asking: unsure, Sending: unsure}
+	t := &wire.Totals{Parts: int32(r.partCount() - 1), ArchiveBytes: r.archiveBytes, Pending: links, Embeds: embeds, Fetching: unsure, Working: unsure, Own: unsure, Asking: unsure, Sending: unsure}
 	t.Halted = !r.covers(adopted)
 	for _, p := range r.parts {
 		if p == asker {

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -74,8 +73,10 @@ func TestAFinishedCrawlShowsTheSumsOfItsPartsCountsAndConclusions(t *testing.T) 
 func TestACrawlIsPausedByThePendingURLsOfAllItsParts(t *testing.T) {
 	for limit, want := range map[int64]wire.Ending{11: wire.Ending_PAUSE, 12: wire.Ending_KEEP} {
 		r := Open(time.Time{}, Settings{Limits: crawl.Limits{MaxFrontier: &limit}, Run: true, Parts: 2}, nil, nil)
-		adoptAll(t, r, time.Time{}, reportOf(1, &wire.Position{Discovered: 6}, nil), reportOf(2, &wire.Position{Discovered: 6}, nil))
-		if got := r.BeginCommit(time.Time{}, true).Ending; got != want {
+		stopped := &wire.PartStatus{Done: true, Reason: crawl.ReasonMaxFrontier}
+		last := reportOf(2, &wire.Position{Discovered: 6}, stopped)
+		adoptAll(t, r, time.Time{}, reportOf(1, &wire.Position{Discovered: 6}, stopped), last)
+		if got := r.BeginCommit(time.Time{}, true).Ending; got != want || r.Answer(time.Time{}, last).OverFrontier != (want == wire.Ending_PAUSE) {
 			t.Errorf("with a max_frontier of %d it ends by %v", limit, got)
 		}
 	}
@@ -87,11 +88,21 @@ func TestAPausedCrawlHasCountedTheLinksInItsMail(t *testing.T) {
 	sender.State, sender.OutboxThrough = &wire.PartState{LastBatch: 1}, 1
 	sender.Outbox = []*wire.Batch{{Sequence: 1, Parcels: []*wire.Parcel{{Bucket: wire.AllBuckets - 1, Links: 5}}}}
 	adoptAll(t, r, time.Time{}, sender, reportOf(2, &wire.Position{Discovered: 6}, nil))
-	var breach error
-	if c := r.BeginCommit(time.Time{}, true); c.Ending == wire.Ending_PAUSE {
-		breach = fmt.Errorf("the root leaves with %d URLs discovered, before its mail is taken", c.Position.Discovered)
+	stopped := &wire.PartStatus{Done: true, Reason: crawl.ReasonMaxFrontier}
+	sender = proto.CloneOf(sender)
+	sender.Number, sender.Status = 9, stopped
+	idle := reportOf(2, &wire.Position{Discovered: 6}, stopped)
+	idle.Number = 9
+	adoptAll(t, r, time.Time{}, sender, idle)
+	if c := r.BeginCommit(time.Time{}, true); c.Ending != wire.Ending_KEEP || !r.Answer(time.Time{}, idle).OverFrontier {
+		t.Fatalf("with its mail not taken, the root commits %+v", c)
 	}
-	knownbug.Shows(t, "2728", breach)
+	counted := reportOf(2, &wire.Position{Discovered: 11}, stopped)
+	counted.Position.Sequence, counted.State = idle.Position.Sequence+1, &wire.PartState{Cursors: map[int32]int64{1: 1}}
+	adoptAll(t, r, time.Time{}, counted)
+	if c := r.BeginCommit(time.Time{}, true); c.Ending != wire.Ending_PAUSE || c.Position.Discovered != 18 {
+		t.Errorf("it commits %+v", c)
+	}
 }
 
 func TestAStoppedRootWaitsOnlyForPartsThatStillReport(t *testing.T) {

@@ -99,7 +99,7 @@ func (s *Service) cancel(ctx context.Context, call *ledger.Call, id, key string)
 	if err != nil || crawl.State(c.Record.State).Ended() {
 		return c, err
 	}
-	for address, _ := ledger.Ask2(s.cfg.Ledger, (*rules.Crawls).Holder, id); address != "" && wait.Sleep(counting, cancelPoll); {
+	for address, _ := ledger.Ask2(s.cfg.Ledger, (*rules.Crawls).Holder, id); address != "" && s.canCommit(id) && wait.Sleep(counting, cancelPoll); {
 		address, _ = ledger.Ask2(s.cfg.Ledger, (*rules.Crawls).Holder, id)
 	}
 	defer call.Prepare()()                    // Whichever call began the cancel has its row in the audit trail.
@@ -107,9 +107,14 @@ func (s *Service) cancel(ctx context.Context, call *ledger.Call, id, key string)
 }
 
 // canCommit reports whether a crawl's holder reaches the store, as far as is known. No answer waits long for one that does not.
+// The ledger's own backup shows a new outage sooner than the workers report it.
 func (s *Service) canCommit(id string) bool {
 	c, known := s.cfg.Ledger.CachedCrawl(id)
-	return !s.cfg.Ledger.StoreIsFull() && (!known || !s.cfg.Observer.StoreFailsFor(c))
+	isStuck := ledger.View(s.cfg.Ledger, func(state *rules.State) bool {
+		change, since := state.Backup.LastChange()
+		return !state.Backup.HasMark(change) && time.Since(since) > ledger.BackupPatience
+	})
+	return !isStuck && !s.cfg.Ledger.StoreIsFull() && (!known || !s.cfg.Observer.StoreFailsFor(c))
 }
 
 // A write changes one crawl in the ledger, unless a change with the same idempotency key has been made.
