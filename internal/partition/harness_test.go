@@ -42,8 +42,9 @@ type bench struct {
 	p           *Partition
 	assigned    func() *wire.Assignment // unless nil, it takes the place of spec, lists and version
 
-	readAgain int              // pages
-	wentWrong map[string]int64 // the URLs whose records need a retry, and the seeds that led there
+	readAgain  int // pages
+	rereadJobs int
+	wentWrong  map[string]int64 // the URLs whose records need a retry, and the seeds that led there
 
 	// site answers a request. The default serves no links, and no robots.txt.
 	site    func(*wire.Task) *wire.Result

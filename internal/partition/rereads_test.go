@@ -23,6 +23,7 @@ import (
 // reread plays the worker that reads the archive. The site stands in for the saved responses.
 func (b *bench) reread(job *Rereading) {
 	defer job.End(b.now, nil)
+	b.rereadJobs++
 	archived := b.records()
 	if len(job.Pages) == 0 {
 		var pages []crawl.Entry
@@ -165,7 +166,7 @@ func (g tangle) answer(terms *Terms, task *wire.Task) *wire.Result {
 	if edges := g.text[task.Url]; len(edges) == 1 && edges[0].hop == crawl.HopRedirect {
 		result.Status = 301
 	}
-	result.Scripts = uint64(len(g.scripts[task.Url]))
+	result.Scripts, result.LeadsNowhere = uint64(len(g.scripts[task.Url])), strings.HasSuffix(task.Url, ".png")
 	return result
 }
 
@@ -257,6 +258,44 @@ func TestACrawlWithAMaxDepthSavesTheSameURLsInAnyOrderAndWhateverCrashes(t *test
 	if readAgain == 0 {
 		t.Error("no page was read again")
 	}
+}
+
+// addPictures has each page that is no redirect link to a picture and embed one, mostly those of other pages too.
+func (g tangle) addPictures(random *rand.Rand) {
+	for _, url := range slices.Sorted(maps.Keys(g.text)) {
+		for _, hop := range []crawl.Hop{crawl.HopLink, crawl.HopEmbed} {
+			if g.text[url][0].hop != crawl.HopRedirect && !strings.HasSuffix(url, robotsPath) {
+				g.text[url] = append(g.text[url], edge{fmt.Sprintf("http://h0.test/%d.png", random.IntN(30)), hop})
+			}
+		}
+	}
+}
+
+func TestPicturesThatAreLinkedAndEmbeddedAreSavedOnceInAnyOrderAndWhateverCrashes(t *testing.T) {
+	overSoManySeeds(t, 24, func(t *testing.T, seed uint64, random *rand.Rand) {
+		g, maxDepth := newTangle(random), 2+int(seed%3)
+		g.addPictures(random)
+		b := g.bench(t, func(s *crawl.Spec) { s.Scope.MaxDepth = &maxDepth })
+		g.crawlInAnyOrder(b, random, nil)
+		b.wantExactly(g.within(g.seeds, maxDepth))
+	})
+}
+
+// Each job reads the crawl's log from the store. With 10,000 crawls that was most of the store's requests.
+func TestPicturesThatAreLinkedAndEmbeddedCostNoReadingOfTheArchive(t *testing.T) {
+	overSoManySeeds(t, 8, func(t *testing.T, _ uint64, random *rand.Rand) {
+		page := func(n int) string { return fmt.Sprint("http://h0.test/", n) }
+		g := tangle{text: map[string][]edge{}, seeds: []string{page(0)}}
+		for n := range 40 {
+			g.text[page(n)] = []edge{{page(n + 1), crawl.HopLink}}
+		}
+		g.addPictures(random)
+		b := g.bench(t, func(s *crawl.Spec) { s.Render, s.Scope.MaxDepth = crawl.RenderOff, new(100) })
+		b.runToEnd()
+		if b.wantExactly(g.within(g.seeds, 100)); b.rereadJobs > 0 {
+			t.Errorf("the archive was opened %d times", b.rereadJobs)
+		}
+	})
 }
 
 func (b *bench) addSeeds(seeds ...string) {

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/partition/frontier"
 	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -28,8 +29,12 @@ func (p *results) save(t *task, result *wire.Result) {
 	}
 	p.hosts.returnFromTwin(t.item.Entry, result)
 	if result.Status/100 != 3 {
-		p.frontier.DoneForGood(t.item)
-		p.rereads.SavedForGood(t.item.Entry)
+		fate := frontier.NoRedirect
+		if result.LeadsNowhere && !wentWrong(result) {
+			fate = frontier.LeadsNowhere
+		}
+		p.frontier.DoneForGood(t.item, fate)
+		p.rereads.SavedForGood(t.item.Entry, fate)
 	}
 	p.chains.settle(t)
 	p.counts.Saved++

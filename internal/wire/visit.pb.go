@@ -879,17 +879,18 @@ type Result struct {
 	RobotsRules    []byte                 `protobuf:"bytes,6,opt,name=robots_rules,json=robotsRules,proto3" json:"robots_rules,omitempty"`
 	RobotsRedirect string                 `protobuf:"bytes,7,opt,name=robots_redirect,json=robotsRedirect,proto3" json:"robots_redirect,omitempty"`
 	Status         int32                  `protobuf:"varint,8,opt,name=status,proto3" json:"status,omitempty"`
-	Truncated      bool                   `protobuf:"varint,20,opt,name=truncated,proto3" json:"truncated,omitempty"`                           // the response is incomplete
-	NeedsBrowser   bool                   `protobuf:"varint,50,opt,name=needs_browser,json=needsBrowser,proto3" json:"needs_browser,omitempty"` // scripts build all that the page shows
-	Cookies        []*Cookie              `protobuf:"bytes,51,rep,name=cookies,proto3" json:"cookies,omitempty"`                                // that the response set
-	Scripts        uint64                 `protobuf:"fixed64,60,opt,name=scripts,proto3" json:"scripts,omitempty"`                              // the same for pages whose scripts are alike; zero if it has none
-	Names          []byte                 `protobuf:"bytes,61,opt,name=names,proto3" json:"names,omitempty"`                                    // crawl.Names: its class names and ids, if it has scripts
-	ForScripts     bool                   `protobuf:"varint,62,opt,name=for_scripts,json=forScripts,proto3" json:"for_scripts,omitempty"`       // by its type it is a script, or data for one
-	RecordBytes    int64                  `protobuf:"varint,40,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`    // what it adds to the archive
-	Outside        []string               `protobuf:"bytes,70,rep,name=outside,proto3" json:"outside,omitempty"`                                // origins of links that are out of scope, each once
-	LeftOut        []*LeftOut             `protobuf:"bytes,177,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`                // a leftout.Tally of the links that are not followed
-	Charset        string                 `protobuf:"bytes,71,opt,name=charset,proto3" json:"charset,omitempty"`                                // that its style sheets inherit, unless that is UTF-8 or unknown
-	Warnings       []string               `protobuf:"bytes,90,rep,name=warnings,proto3" json:"warnings,omitempty"`                              // codes, of what the response leaves missing
+	Truncated      bool                   `protobuf:"varint,20,opt,name=truncated,proto3" json:"truncated,omitempty"`                            // the response is incomplete
+	NeedsBrowser   bool                   `protobuf:"varint,50,opt,name=needs_browser,json=needsBrowser,proto3" json:"needs_browser,omitempty"`  // scripts build all that the page shows
+	Cookies        []*Cookie              `protobuf:"bytes,51,rep,name=cookies,proto3" json:"cookies,omitempty"`                                 // that the response set
+	Scripts        uint64                 `protobuf:"fixed64,60,opt,name=scripts,proto3" json:"scripts,omitempty"`                               // the same for pages whose scripts are alike; zero if it has none
+	Names          []byte                 `protobuf:"bytes,61,opt,name=names,proto3" json:"names,omitempty"`                                     // crawl.Names: its class names and ids, if it has scripts
+	ForScripts     bool                   `protobuf:"varint,62,opt,name=for_scripts,json=forScripts,proto3" json:"for_scripts,omitempty"`        // by its type it is a script, or data for one
+	LeadsNowhere   bool                   `protobuf:"varint,370,opt,name=leads_nowhere,json=leadsNowhere,proto3" json:"leads_nowhere,omitempty"` // by its type and status it cannot have links, like most pictures
+	RecordBytes    int64                  `protobuf:"varint,40,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`     // what it adds to the archive
+	Outside        []string               `protobuf:"bytes,70,rep,name=outside,proto3" json:"outside,omitempty"`                                 // origins of links that are out of scope, each once
+	LeftOut        []*LeftOut             `protobuf:"bytes,177,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`                 // a leftout.Tally of the links that are not followed
+	Charset        string                 `protobuf:"bytes,71,opt,name=charset,proto3" json:"charset,omitempty"`                                 // that its style sheets inherit, unless that is UTF-8 or unknown
+	Warnings       []string               `protobuf:"bytes,90,rep,name=warnings,proto3" json:"warnings,omitempty"`                               // codes, of what the response leaves missing
 	Redirect       *Redirect              `protobuf:"bytes,91,opt,name=redirect,proto3" json:"redirect,omitempty"`
 	Sketch         []byte                 `protobuf:"bytes,100,opt,name=sketch,proto3" json:"sketch,omitempty"` // novelty.Sketch
 	Needs          []*Need                `protobuf:"bytes,120,rep,name=needs,proto3" json:"needs,omitempty"`
@@ -1034,6 +1035,13 @@ func (x *Result) GetNames() []byte {
 func (x *Result) GetForScripts() bool {
 	if x != nil {
 		return x.ForScripts
+	}
+	return false
+}
+
+func (x *Result) GetLeadsNowhere() bool {
+	if x != nil {
+		return x.LeadsNowhere
 	}
 	return false
 }
@@ -1871,7 +1879,7 @@ const file_visit_proto_rawDesc = "" +
 	"\fNO_SUCH_NAME\x10\x02\x12\t\n" +
 	"\x05LOCAL\x10\x03\x12\x0f\n" +
 	"\vUNREACHABLE\x10\x04\x12\v\n" +
-	"\aDROPPED\x10\x05\"\x9f\b\n" +
+	"\aDROPPED\x10\x05\"\xc5\b\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x03R\x04task\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x12.fairshare.OutcomeR\aoutcome\x12\x14\n" +
@@ -1888,7 +1896,8 @@ const file_visit_proto_rawDesc = "" +
 	"\ascripts\x18< \x01(\x06R\ascripts\x12\x14\n" +
 	"\x05names\x18= \x01(\fR\x05names\x12\x1f\n" +
 	"\vfor_scripts\x18> \x01(\bR\n" +
-	"forScripts\x12!\n" +
+	"forScripts\x12$\n" +
+	"\rleads_nowhere\x18\xf2\x02 \x01(\bR\fleadsNowhere\x12!\n" +
 	"\frecord_bytes\x18( \x01(\x03R\vrecordBytes\x12\x18\n" +
 	"\aoutside\x18F \x03(\tR\aoutside\x12.\n" +
 	"\bleft_out\x18\xb1\x01 \x03(\v2\x12.fairshare.LeftOutR\aleftOut\x12\x18\n" +

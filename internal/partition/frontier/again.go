@@ -27,6 +27,21 @@ const (
 	setAside = putOff | NowASeed // it is a seed that is excluded: see excludedseeds.go
 )
 
+// A Fate is what is known of a URL that is done.
+type Fate uint8
+
+// The fates.
+const (
+	Unknown      Fate = iota
+	NoRedirect        // it is saved, so an embed of it adds nothing
+	LeadsNowhere      // it is saved whole and cannot have links, so no link to it adds anything either
+)
+
+// Spares reports whether a URL with this fate need not be read again for that reason.
+func (f Fate) Spares(why Reason) bool {
+	return f == NoRedirect && why == NowAnEmbed || f == LeadsNowhere && why&^(NowAPage|NowAnEmbed|Shallower) == 0
+}
+
 // The ids of the queues. The odds that a host's id is one of them are as low as that it is another host's.
 const (
 	againQueue     = 1
@@ -75,14 +90,28 @@ func (f *Frontier) items() int64 {
 	return f.pending + f.ranks.again + f.ranks.shallower + f.ranks.putOff + f.ranks.seeds.queued
 }
 
-// TakeAgain returns up to n items that are to be read again. Their URLs may still be pending. Those that are only
+// TakeAgain returns up to n items that are to be read again. Their URLs may still be pending. Those that a fate spares are done instead. Those that are only
 // shallower stay queued unless they are asked for, since they change nothing before some page lies at max_depth.
 func (f *Frontier) TakeAgain(n int, shallower bool) (items []Item) {
 	f.locked(func() {
-		items, _ = f.takeFrom(f.hosts[againQueue], n)
-		if shallower {
-			more, _ := f.takeFrom(f.hosts[shallowerQueue], n-len(items))
-			items = append(items, more...)
+		take := func(queue uint64) {
+			for len(items) < n {
+				taken, _ := f.takeFrom(f.hosts[queue], n-len(items))
+				if len(taken) == 0 {
+					return
+				}
+				for _, item := range taken {
+					toFetch, fate := f.young.itemOf(f.hasher.fingerprint([]byte(item.Key())))
+					if item.Awaits = toFetch != nil && toFetch.Again == 0; fate.Spares(item.Again) {
+						f.done(item)
+					} else {
+						items = append(items, item)
+					}
+				}
+			}
+		}
+		if take(againQueue); shallower {
+			take(shallowerQueue)
 		}
 	})
 	return items

@@ -26,14 +26,14 @@ type lateEmbed struct {
 
 // admitLateEmbed takes the key that the embed gets if its link stays.
 func (f *Frontier) admitLateEmbed(e *lateEmbed, k key) {
-	link, isFinal := f.young.itemOf(e.fingerprint)
+	link, fate := f.young.itemOf(e.fingerprint)
 	if link == nil || !link.IsLink() || !f.hosts[link.host].isQueued(link) {
 		var v verdict // The embed's own verdict may be older than the last flush.
 		f.young.seen.eachRank(e.fingerprint, func(has crawl.Rank) { v = v.with(has, e.Rank(), false) })
 		switch f.number(k, nil); {
 		case v&wasStopped != 0:
 			f.addOwn(toFollow, nextKey(e.Entry, false))
-		case !isFinal:
+		case fate == Unknown:
 			f.number(key{}, againItem(e.Entry, e.why))
 		case e.why&Shallower != 0:
 			f.number(key{}, againItem(e.Entry, Shallower))
@@ -97,11 +97,11 @@ func (f *Frontier) ticketMarks() (marks []key) {
 	return marks
 }
 
-// DoneForGood is Done for a URL that was saved and is no redirect. An embed of it can then add nothing.
-func (f *Frontier) DoneForGood(item Item) {
+// DoneForGood is Done for a URL whose fate may spare a reading.
+func (f *Frontier) DoneForGood(item Item, fate Fate) {
 	f.locked(func() {
 		if f.done(item); item.number >= f.young.first {
-			f.young.isFinal[item.number-f.young.first] = true
+			f.young.fates[item.number-f.young.first] = fate
 		}
 	})
 }

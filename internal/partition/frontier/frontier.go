@@ -46,6 +46,7 @@ type Item struct {
 	number     uint64 // how many URLs were admitted before it
 	takenBytes int32  // what it counts for while it is taken, so that the caller may change its Entry
 	Again      Reason // zero if it is to be fetched
+	Awaits     bool   // it is to be read again, and its URL was known to be pending when it was taken
 	lane       laneID
 	embed      bool // it is among PendingEmbeds; set like takenBytes
 	seed       bool // it is among outside.seeds; likewise
@@ -173,7 +174,7 @@ type background struct {
 type young struct {
 	first     uint64 // the number of urls[0]
 	urls      []youngURL
-	isFinal   []bool // for each of urls: see DoneForGood. It is not stored
+	fates     []Fate // for each of urls. They are not stored
 	seen      keySet
 	outside   keptLinks
 	itemBytes int64
@@ -185,7 +186,7 @@ type youngURL struct {
 }
 
 func (y *young) add(u youngURL) {
-	y.urls, y.isFinal = append(y.urls, u), append(y.isFinal, false)
+	y.urls, y.fates = append(y.urls, u), append(y.fates, Unknown)
 	var place uint32
 	if u.item != nil {
 		y.itemBytes, place = y.itemBytes+u.item.bytes(), uint32(len(y.urls))
@@ -195,12 +196,12 @@ func (y *young) add(u youngURL) {
 	}
 }
 
-// itemOf returns a URL's item to fetch, if that is young and not done, and whether it has been done for good.
-func (y *young) itemOf(fingerprint key) (_ *Item, isFinal bool) {
+// itemOf returns a URL's item to fetch, if that is young and not done, and what is known of it if it is done.
+func (y *young) itemOf(fingerprint key) (*Item, Fate) {
 	if place := y.seen.first[fingerprint.least()].item; place > 0 {
-		return y.urls[place-1].item, y.isFinal[place-1]
+		return y.urls[place-1].item, y.fates[place-1]
 	}
-	return nil, false
+	return nil, Unknown
 }
 
 func (y *young) finish(number uint64) {

@@ -130,7 +130,10 @@ func (q *Queue) Next(now time.Time, progress Progress) (*Job, time.Time) {
 	if q.Idle(stats) {
 		return nil, time.Time{}
 	}
-	if q.Fill(); q.job != nil || !q.isReadable {
+	q.Fill()
+	if stats = q.frontier.Stats(); q.Idle(stats) { // Every item was spared, and the crawl may be able to end.
+		return nil, now
+	} else if q.job != nil || !q.isReadable {
 		return nil, time.Time{}
 	}
 	if now.Before(q.notBefore) {
@@ -142,7 +145,12 @@ func (q *Queue) Next(now time.Time, progress Progress) (*Job, time.Time) {
 		q.stalled = stalled{among: q.queued(stats), settled: progress.Settled}
 	}
 	if job.From, job.Until = q.sweep.next(now, stats); job.Until == 0 && (job.final || !now.Before(q.restEnds)) {
+		// Each job reads the crawl's log, so none looks for a page that is pending, but to end its item or to let others have their turn.
+		mustLook := job.final || q.queued(stats) > maxInHand
 		for _, item := range q.hand {
+			if item.Awaits && !mustLook {
+				continue
+			}
 			// One reading may have a page rendered, and the next must wait for that.
 			if !progress.Rendering(item.URL) && !slices.ContainsFunc(job.Pages, func(e crawl.Entry) bool { return isFor(item, e) }) {
 				job.items, job.Pages = append(job.items, item), append(job.Pages, item.Entry)
@@ -258,6 +266,7 @@ func (q *Queue) BestWay(e crawl.Entry) crawl.Entry {
 func (q *Queue) Settled(e crawl.Entry) {
 	lacks := func(route string) bool { return !slices.Contains(e.Routes(), route) }
 	q.hand = slices.DeleteFunc(q.hand, func(item *frontier.Item) bool {
+		item.Awaits = item.Awaits && !isFor(item, e)
 		if !isFor(item, e) || item.Again == frontier.WiderScope || item.Again&frontier.NowAnEmbed != 0 && !e.IsEmbed() {
 			return false
 		}
@@ -269,13 +278,13 @@ func (q *Queue) Settled(e crawl.Entry) {
 	})
 }
 
-// SavedForGood says that a URL has been saved, and is no redirect. An embed of it by no shorter way then has nothing to add.
-func (q *Queue) SavedForGood(e crawl.Entry) {
+// SavedForGood says that a URL has been saved, and is no redirect. The items that its fate spares are done.
+func (q *Queue) SavedForGood(e crawl.Entry, fate frontier.Fate) {
 	if q.frontier.Stats().Again > int64(len(q.hand)) {
 		q.Fill()
 	}
 	q.hand = slices.DeleteFunc(q.hand, func(item *frontier.Item) bool {
-		needless := item.Again == frontier.NowAnEmbed && isFor(item, e)
+		needless := fate.Spares(item.Again) && isFor(item, e)
 		if needless {
 			q.frontier.Done(*item)
 		}
