@@ -194,7 +194,7 @@ func (d *Driver) Crawl(ctx context.Context, calm <-chan struct{}) error {
 	if err := d.endAttacks(ctx); err != nil {
 		return err
 	}
-	return inParallel(ctx, 32, len(d.crawls), func(ctx context.Context, i int) error { return d.crawls[i].cutOff(ctx) })
+	return inParallel(ctx, 256, len(d.crawls), func(ctx context.Context, i int) error { return d.crawls[i].cutOff(ctx) })
 }
 
 func await(ctx context.Context, done <-chan struct{}) {
