@@ -4,7 +4,7 @@ warmup: 2m
 duration: 9m
 drain: 2m
 dns: true
-cluster: {coordinators: 3, workers: 100, racks: 4}
+cluster: {coordinators: 3, workers: 128, slots: 512, racks: 4}
 tenants: {count: 100}
 watch: {status: 2s, partitions: 30s, sample: 0.05}
 judge: {share_5m: 0.9, starts: true, divided: true}
