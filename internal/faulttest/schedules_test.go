@@ -74,25 +74,7 @@ func TestEachRunIsMadeOnceWhateverStrikesWhenItIsDue(t *testing.T) {
 		for n := range 70 {
 			schedules = append(schedules, r.schedule("1 0 * * *", n))
 		}
-		own := d.split()
-		r.sleep(40*second - r.now())
-		r.beside(func() { r.storm(d, stormFaults()) }, func() {
-			r.sleep(time.Minute - r.now() - second)
-			r.during("the runs are due", func() {
-				if r.seed%3 == 0 {
-					defer r.impose(failBackup())()
-					r.swapDisks(own, r.coordinators)
-					return
-				}
-				if r.seed%3 == 1 {
-					defer r.impose(condition{ledger: func(_ string, f *ledgertest.Faults) { f.LostRate, f.LateRate, f.LateBy = 0.4, 0.2, second }})()
-					defer r.sleep(3 * second)
-				}
-				r.sleep(second + own.between(0, 300*ms))
-				pick(own, splitLeadership, changeLeader, func(c *cluster, d *dice) { c.crash(d, c.leading()...) })(r.cluster, own)
-			})
-		})
-		r.sleep(2 * recovery)
+		r.strikeWhenRunsAreDue(d)
 		runs := r.runsBySchedule()
 		for _, s := range schedules {
 			if made := runs[s.ID]; len(made) != 1 || made[0].Progress.Saved != 1 || !made[0].ScheduledFor.Equal(*s.NextRunAt) {
@@ -101,6 +83,29 @@ func TestEachRunIsMadeOnceWhateverStrikesWhenItIsDue(t *testing.T) {
 			r.wantLastRunMade(s.ID)
 		}
 	})
+}
+
+// strikeWhenRunsAreDue has the faults of that test, for runs that are due after a minute. It returns once the cluster has recovered.
+func (r *run) strikeWhenRunsAreDue(d *dice) {
+	own := d.split()
+	r.sleep(40*second - r.now())
+	r.beside(func() { r.storm(d, stormFaults()) }, func() {
+		r.sleep(time.Minute - r.now() - second)
+		r.during("the runs are due", func() {
+			if r.seed%3 == 0 {
+				defer r.impose(failBackup())()
+				r.swapDisks(own, r.coordinators)
+				return
+			}
+			if r.seed%3 == 1 {
+				defer r.impose(condition{ledger: func(_ string, f *ledgertest.Faults) { f.LostRate, f.LateRate, f.LateBy = 0.4, 0.2, second }})()
+				defer r.sleep(3 * second)
+			}
+			r.sleep(second + own.between(0, 300*ms))
+			pick(own, splitLeadership, changeLeader, func(c *cluster, d *dice) { c.crash(d, c.leading()...) })(r.cluster, own)
+		})
+	})
+	r.sleep(2 * recovery)
 }
 
 func TestRunsThatAreMissedInAnOutageAreMadeUpForByOne(t *testing.T) {

@@ -23,6 +23,7 @@ type column struct {
 	name    string
 	others  string // further names, as plain spells them
 	repeats bool   // a table may have it more than once, for a list of texts
+	hasUnit bool   // in its own name, and not in the others
 
 	get func(*Site) []string
 	// set takes the cells that are not empty. Without any, it sets the default.
@@ -32,6 +33,19 @@ type column struct {
 func (c column) isNamed(heading string) bool {
 	name := plain(heading)
 	return name != "" && (name == plain(c.name) || slices.Contains(strings.Fields(c.others), name))
+}
+
+func (c column) withUnit() column {
+	c.hasUnit = true
+	return c
+}
+
+// read is set for cells under a heading. A Data Limit of 5 could be gigabytes.
+func (c column) read(s *Site, heading string, cells []string) error {
+	if cell := strings.Join(cells, ""); c.hasUnit && plain(heading) != plain(c.name) && wholeNumber.MatchString(cell) {
+		return fmt.Errorf("%.100q has no unit; add one, as in 2 GB or 3 days, or name the column %s", cell, c.name)
+	}
+	return c.set(s, cells)
 }
 
 // single is a column with one text, which may be empty.
@@ -56,10 +70,10 @@ var columns = slices.Concat(
 			return err
 		}),
 		switchColumn("listed", "access public", "public", "private", func(s *Site) bool { return s.Listed }, func(s *Site, on bool) { s.Listed = on }),
-		switchColumn("active", "", "active", "inactive", func(s *Site) bool { return !s.Paused }, func(s *Site, on bool) { s.Paused = !on }),
+		switchColumn("active", "status", "active", "inactive", func(s *Site) bool { return !s.Paused }, func(s *Site, on bool) { s.Paused = !on }),
 		numberColumn("max_pages", "documentlimit", 1, 1e15, parseCount, func(s *Site) **int64 { return &s.Limits.MaxPages }),
-		numberColumn("max_bytes", "datalimit", 1, 1e18, parseSize, func(s *Site) **int64 { return &s.Limits.MaxBytes }),
-		numberColumn("max_seconds", "maxtime timelimit", 1, 1e9, parseSeconds, func(s *Site) **int64 { return &s.Limits.MaxSeconds }),
+		numberColumn("max_bytes", "datalimit", 1, 1e18, parseSize, func(s *Site) **int64 { return &s.Limits.MaxBytes }).withUnit(),
+		numberColumn("max_seconds", "maxtime timelimit", 1, 1e9, parseSeconds, func(s *Site) **int64 { return &s.Limits.MaxSeconds }).withUnit(),
 		numberColumn(depthColumn, "depth", 0, 1e9, parseCount, func(s *Site) **int { return &s.Scope.MaxDepth }),
 		patternColumn("include", func(s *Site) *[]string { return &s.Scope.Include }),
 		patternColumn("exclude", func(s *Site) *[]string { return &s.Scope.Exclude }),
@@ -185,10 +199,12 @@ func parseSize(cell string) (int64, error) {
 	return 0, errors.New("a size like 500 MB or 2 GiB, or a number of bytes in digits")
 }
 
+var unitWords = strings.NewReplacer("days", "d", "day", "d", "hours", "h", "hour", "h", "minutes", "m", "minute", "m")
+
 func parseSeconds(cell string) (int64, error) {
 	if n, err := parseCount(cell); err == nil {
 		return n, nil
-	} else if d, err := calendar.ParseDuration(tight(cell)); err == nil {
+	} else if d, err := calendar.ParseDuration(unitWords.Replace(strings.ToLower(tight(cell)))); err == nil {
 		return int64(d / time.Second), nil
 	}
 	return 0, errors.New("a time like 90m, 12h or 3d, or a number of seconds in digits")

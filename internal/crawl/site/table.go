@@ -220,7 +220,7 @@ func (t *Table) apply(row seedfile.Row, s *Site) error {
 	for c, column := range columns {
 		if len(t.places[c]) == 0 {
 			continue
-		} else if err := column.set(s, t.cells(row, c)); err != nil {
+		} else if err := column.read(s, t.header.Cells[t.places[c][0]], t.cells(row, c)); err != nil {
 			return fmt.Errorf("%.40s: %w", t.header.Cells[t.places[c][0]], err)
 		}
 	}

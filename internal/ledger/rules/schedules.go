@@ -357,7 +357,7 @@ func (s *Schedules) noteRunDeleted(t *Tx, doomed Crawl) {
 		}
 		t.put(keyRuns+schedule.ID, runs)
 		t.touch(keyDependents + schedule.Record.Tenant)
-	} else if runs := schedule.Runs; runs.GetEnded().GetCrawl() == doomed.ID || runs.GetGood().GetCrawl() == doomed.ID {
+	} else if runs := schedule.Runs; (runs.GetEnded().GetCrawl() == doomed.ID || runs.GetGood().GetCrawl() == doomed.ID) && !t.writes(keyRuns+schedule.ID) {
 		t.put(keyRuns+schedule.ID, withoutResult(runs, doomed.ID))
 	}
 }

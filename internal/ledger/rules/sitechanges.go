@@ -23,7 +23,7 @@ const (
 	// pagesPerRun bounds the single pages that share a schedule.
 	pagesPerRun = 200
 	// bytesPerSite is apart from its record. The other half of a tenant's footprint stays for its crawls.
-	bytesPerSite, maxSiteBytes = 512, maxTenantBytes / 2
+	bytesPerSite, maxSiteBytes = bytesPerCrawl, maxTenantBytes / 2
 )
 
 // ErrSitesChanged refuses a change whose sites are no longer as they were read.
