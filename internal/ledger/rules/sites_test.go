@@ -142,7 +142,12 @@ func TestADeletedCollectionsSitesAreNeverRunAndLeaveNoKey(t *testing.T) {
 	if seeds := s.runAll(time.Hour, true); len(seeds) > 0 {
 		t.Errorf("the new collection of that name gets runs of %v", seeds)
 	}
-	s.sweep()
+	if !s.RemainsOf("library", 1).HasSites {
+		t.Error("the tenant seems to have no sites before they are dropped")
+	}
+	if s.sweep(); s.RemainsOf("library", 1).HasSites {
+		t.Error("the tenant is still charged for sites")
+	}
 	for key := range s.entries {
 		if strings.HasPrefix(key, "schedule/") || strings.HasPrefix(key, "runs/") || strings.HasPrefix(key, "sites/") {
 			t.Errorf("%s stays", key)

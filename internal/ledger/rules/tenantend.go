@@ -49,20 +49,21 @@ type Remains struct {
 	Blocks      []*wire.Block
 	Unreadable  []string // deleted crawls that are held for damage
 
-	Crawls int // in the ledger, or deleted and still in the catalog
-	Bytes  int64
+	Crawls   int // in the ledger, or deleted and still in the catalog
+	Bytes    int64
+	HasSites bool // which the leader drops once their collections are gone
 }
 
 // IsEmpty reports whether nothing is left.
 func (r Remains) IsEmpty() bool {
-	return r.Bytes <= 0 && r.Crawls+len(r.Schedules)+len(r.Webhooks)+len(r.Collections)+len(r.SeedLists)+len(r.Blocks) == 0
+	return r.Bytes <= 0 && !r.HasSites && r.Crawls+len(r.Schedules)+len(r.Webhooks)+len(r.Collections)+len(r.SeedLists)+len(r.Blocks) == 0
 }
 
 // RemainsOf lists up to limit things of each kind.
 func (s *State) RemainsOf(tenant string, limit int) Remains {
 	r := Remains{
 		SeedLists: slices.Sorted(maps.Keys(s.SeedLists.List(tenant))), Blocks: s.Accounts.blocks[tenant],
-		Crawls: len(s.Catalog.keptOf[tenant]), Bytes: s.Accounts.describeTenant(tenant).Bytes,
+		Crawls: len(s.Catalog.keptOf[tenant]), Bytes: s.Accounts.describeTenant(tenant).Bytes, HasSites: s.Sites.bytes[tenant] > 0,
 	}
 	r.Blocks = r.Blocks[:min(len(r.Blocks), limit)]
 	for _, id := range s.Schedules.ids[tenant] {
