@@ -84,6 +84,7 @@ def table(edition: str) -> bytes:
     return "\n".join(rows).encode()
 
 
+http.server.ThreadingHTTPServer.request_queue_size = 1024
 web = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Site)
 threading.Thread(target=web.serve_forever, daemon=True).start()
 up = subprocess.Popen([program, "up", "--data", folder, "--workers", "1", "--browser", "off", "--coordinators", (sys.argv[3:] or ["3"])[0],

@@ -118,9 +118,10 @@ func (s Site) Title() string {
 	return cmp.Or(append(titles, s.URL)...)
 }
 
-// SharesRuns reports whether one crawl can fetch this site and others with equal settings. A limit would count for all of them together.
+// SharesRuns reports whether one crawl can fetch this site and others with equal settings. A limit would count for all of them together,
+// and patterns are mostly one site's own.
 func (s Site) SharesRuns() bool {
-	return s.Scope.Kind == crawl.ScopePage && len(s.Scope.Include) == 0 && reflect.DeepEqual(s.Limits, New("").Limits)
+	return s.Scope.Kind == crawl.ScopePage && len(s.Scope.Include)+len(s.Scope.Exclude) == 0 && reflect.DeepEqual(s.Limits, New("").Limits)
 }
 
 // Order sorts sites by their URLs without scheme and www. No two URLs have the same.

@@ -3,7 +3,6 @@ package rules
 // This file adds, changes and removes sites.
 
 import (
-	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -150,7 +149,7 @@ func (e *siteEdit) put(change SiteChange, old Schedule) {
 	record, runs, now := proto.CloneOf(old.Record), proto.CloneOf(old.Runs), change.New
 	record.Site, record.Paused, record.Cron = now, now.Paused, site.Cron(now.Every, change.ID)
 	shares := change.Shares && record.Cron != "" && !now.Paused
-	if record.Shared != "" && !(shares && now.Url == change.Old.Url && runAlike(now, change.Old)) {
+	if record.Shared != "" && !(shares && now.Url == change.Old.Url && runKindOf(now) == runKindOf(change.Old)) {
 		e.leave(record, runs)
 	}
 	if shares && record.Shared == "" {
@@ -176,10 +175,6 @@ func (e *siteEdit) firstRun(line string) int64 {
 	return times.Next(e.t.env.Now).UnixNano()
 }
 
-func runAlike(a, b *wire.SiteRecord) bool {
-	return a.Every == b.Every && bytes.Equal(a.Settings, b.Settings)
-}
-
 // leave lets a site keep the results of the runs that it has shared.
 func (e *siteEdit) leave(record *wire.ScheduleRecord, runs *wire.ScheduleRuns) {
 	e.rewrite(record.Shared)
@@ -194,11 +189,12 @@ func (e *siteEdit) leave(record *wire.ScheduleRecord, runs *wire.ScheduleRuns) {
 
 // join returns a schedule that has room for one more single page. It makes one if need be.
 func (e *siteEdit) join(change SiteChange) string {
+	kind := runKindOf(change.New)
 	fits := func(id string, schedule Schedule) bool {
-		return len(e.members[id])+e.joined[id] < pagesPerRun && !schedule.Record.Paused && runAlike(schedule.Record.Site, change.New)
+		return len(e.members[id])+e.joined[id] < pagesPerRun && !schedule.Record.Paused && runKindOf(schedule.Record.Site) == kind
 	}
 	var found string
-	existing := e.Sites.shared[e.collection.Id]
+	existing := e.Sites.shared[kind]
 	if i := slices.IndexFunc(e.open, func(id string) bool { return fits(id, e.shared[id]) }); i >= 0 {
 		found = e.open[i]
 	} else if i := slices.IndexFunc(existing, func(id string) bool { return fits(id, e.schedules.byID[id]) }); i >= 0 {

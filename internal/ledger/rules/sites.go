@@ -22,11 +22,12 @@ import (
 
 // Sites indexes the schedules that stand for sites. Schedules owns their keys, and tells it of each change.
 type Sites struct {
-	ordered  sortedSets[string] // by collection: the site.Order of each site, a space and its id
-	shared   sortedSets[string] // by collection: the schedules that single pages share
-	members  sortedSets[string] // by such a schedule: its sites
-	unlisted map[string]int     // by collection
-	bytes    map[string]int     // by tenant
+	ordered  sortedSets[string]  // by collection: the site.Order of each site, a space and its id
+	shared   sortedSets[runKind] // the schedules that single pages share
+	members  sortedSets[string]  // by such a schedule: its sites
+	empty    map[string]bool     // those that have none
+	unlisted map[string]int      // by collection
+	bytes    map[string]int      // by tenant
 
 	// What it needs.
 	footprints  *footprints
@@ -38,8 +39,8 @@ type Sites struct {
 
 func (s *Sites) init(all *State) {
 	*s = Sites{
-		ordered: sortedSets[string]{}, shared: sortedSets[string]{}, members: sortedSets[string]{},
-		unlisted: map[string]int{}, bytes: map[string]int{},
+		ordered: sortedSets[string]{}, shared: sortedSets[runKind]{}, members: sortedSets[string]{},
+		empty: map[string]bool{}, unlisted: map[string]int{}, bytes: map[string]int{},
 
 		footprints: all.footprints, accounts: all.Accounts, collections: all.Collections, crawls: all.Crawls, schedules: all.Schedules,
 	}
@@ -85,7 +86,8 @@ func (s *Sites) index(schedule Schedule, edit func(*sortedSet, string), sign int
 	s.footprints.charge(schedule.Record.Tenant, sign*siteBytes(record))
 	addCount(s.bytes, schedule.Record.Tenant, sign*siteBytes(record))
 	if record.Url == "" {
-		s.shared.edit(collection, schedule.ID, edit)
+		s.shared.edit(runKindOf(record), schedule.ID, edit)
+		s.noteEmpty(schedule.ID, sign > 0)
 		return
 	}
 	s.ordered.edit(collection, orderKey(record.Url, schedule.ID), edit)
@@ -94,8 +96,20 @@ func (s *Sites) index(schedule Schedule, edit func(*sortedSet, string), sign int
 	}
 	if shared := schedule.Record.Shared; shared != "" {
 		s.members.edit(shared, schedule.ID, edit)
+		s.noteEmpty(shared, s.schedules.byID[shared].Record != nil && s.schedules.byID[shared].Runs != nil)
 	}
 }
+
+func (s *Sites) noteEmpty(shared string, exists bool) {
+	if s.empty[shared] = true; !exists || len(s.members[shared]) > 0 {
+		delete(s.empty, shared)
+	}
+}
+
+// A runKind is what the pages that share a schedule have in common.
+type runKind struct{ collection, every, settings string }
+
+func runKindOf(r *wire.SiteRecord) runKind { return runKind{r.Collection, r.Every, string(r.Settings)} }
 
 // addCount keeps no zero.
 func addCount(counts map[string]int, key string, n int) {
@@ -167,12 +181,11 @@ func (s *Sites) Leftovers(n int) (ids []string) {
 			}
 		}
 	}
-	for _, shared := range s.shared {
-		for _, id := range shared {
-			if len(ids) < n && len(s.members[id]) == 0 {
-				ids = append(ids, id)
-			}
+	for id := range s.empty {
+		if len(ids) == n {
+			break
 		}
+		ids = append(ids, id)
 	}
 	return ids
 }

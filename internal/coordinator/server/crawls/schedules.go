@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -150,7 +152,7 @@ func (s *Service) listSchedules(ctx context.Context, caller httpapi.Caller, quer
 		if err != nil {
 			return nil, err
 		}
-		page.Schedules, size = append(page.Schedules, shown), size+len(schedule.Record.Spec)
+		page.Schedules, size = append(page.Schedules, shown), size+proto.Size(schedule.Record)+rules.SeedBytes(shown.Crawl.Seeds)
 	}
 	return httpapi.ReplyWith(page, err)
 }
