@@ -424,3 +424,25 @@ func TestTheChartRefusesValuesThatWouldLoseArchives(t *testing.T) {
 		}
 	}
 }
+
+func TestTheImagesBuildCopiesAllOfTheProgramsSources(t *testing.T) {
+	dockerfile, err := os.ReadFile("container/Dockerfile")
+	check(t, err)
+	sent, err := os.ReadFile("container/Dockerfile.dockerignore")
+	check(t, err)
+	const module = "github.com/harborlight/fairshare/"
+	folders := map[string]bool{}
+	for pkg := range strings.FieldsSeq(output(t, nil, "go", "list", "-deps", "../cmd/fairshare")) {
+		if path, isOurs := strings.CutPrefix(pkg, module); isOurs {
+			folders[strings.Split(path, "/")[0]] = true
+		}
+	}
+	if !folders["internal"] {
+		t.Fatalf("the program's sources are in %v", folders)
+	}
+	for folder := range folders {
+		if !bytes.Contains(dockerfile, fmt.Appendf(nil, "\nCOPY %[1]s %[1]s\n", folder)) || !bytes.Contains(sent, []byte("\n!"+folder+"\n")) {
+			t.Errorf("the build lacks %s", folder)
+		}
+	}
+}

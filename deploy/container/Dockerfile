@@ -6,6 +6,7 @@ COPY go.mod go.sum ./
 RUN go mod download
 COPY cmd cmd
 COPY internal internal
+COPY lab lab
 RUN CGO_ENABLED=0 go build -trimpath -ldflags "-s -w" -o /out/fairshare ./cmd/fairshare
 
 FROM debian:12-slim

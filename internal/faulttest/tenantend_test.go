@@ -37,7 +37,7 @@ func (n *newsroom) deleteLibrary() {
 // archived returns the ids of the crawls, collections, seed lists and generations of packs of which the store has objects.
 func (n *newsroom) archived() (ids []string) {
 	for _, object := range n.store.Objects() {
-		if path := append(strings.Split(object.Name, "/"), ""); !slices.Contains([]string{"ledger", "catalog", "ended"}, path[0]) {
+		if path := append(strings.Split(object.Name, "/"), ""); !slices.Contains([]string{"ledger", "catalog", "ended", "audit"}, path[0]) {
 			ids = append(ids, path[1])
 		}
 	}
@@ -77,7 +77,14 @@ func TestADeletedTenantLeavesNothingAndHarmsNoOtherAmongFaults(t *testing.T) {
 			n.call("POST /v1/"+folder, body, &thing)
 			made = append(made, thing.ID)
 		}
+		for i, settings := range []string{`"every": "daily"`, `"every": "never"`, `"every": "daily", "scope": {"kind": "page"}`, `"every": "daily", "scope": {"kind": "page"}`} {
+			var site api.Site
+			n.call("POST /v1/collections/news/sites", fmt.Sprintf(`{"url": "%s%d", %s}`, o.url("/story/"), i+1, settings), &site)
+			made = append(made, site.ID)
+		}
 		time.Sleep(d.between(0, 2*time.Minute))
+		var used, stillUsed api.UsageList
+		n.call("GET /v1/usage", "", &used)
 		if n.replay(o, "2100", "/story/3"); len(keysOf(made)) == 0 {
 			n.Fatal("the test does not see the ledger's keys")
 		}
@@ -123,6 +130,17 @@ func TestADeletedTenantLeavesNothingAndHarmsNoOtherAmongFaults(t *testing.T) {
 		var all api.CrawlPage
 		if n.call("GET /v1/crawls", "", &all); len(all.Crawls) != 1 {
 			n.Errorf("the crawls are %+v", all.Crawls)
+		}
+		var schedules struct{ Schedules []api.Schedule }
+		if n.call("GET /v1/schedules", "", &schedules); len(schedules.Schedules) != 0 {
+			n.Errorf("the schedules are %+v", schedules)
+		}
+		if n.call("GET /v1/usage?tenant=library", "", &stillUsed); len(stillUsed.Usage) != 1 || stillUsed.Usage[0].Pages < max(1, used.Usage[0].Pages) {
+			n.Errorf("its usage was %+v, and is now %+v", used, stillUsed)
+		}
+		var trail api.AuditList // What the leader has deleted has no rows.
+		if n.call("GET /v1/audit?tenant=library", "", &trail); len(trail.Events) < len(made)/2 || trail.Events[0].Path != "/v1/tenants/library" || trail.Events[0].Who != "operator" {
+			n.Errorf("its trail is %+v", trail)
 		}
 		n.wantStatus(http.StatusConflict, "POST /v1/tenants", `{"name": "library"}`)
 	})

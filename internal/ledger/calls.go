@@ -190,7 +190,7 @@ func decideFor(ctx context.Context, c *Call, s *rules.State, t *rules.Tx, decide
 	if deadline, ok := ctx.Deadline(); ok && time.Now().After(deadline) || c.asked.HungUp != nil && c.asked.HungUp() {
 		return errAbandoned
 	}
-	if err := s.Accounts.CheckCaller(t, c.asked.Token); err != nil {
+	if err := s.Accounts.CheckCaller(t, c.asked.Tenant, c.asked.Token); err != nil {
 		return err
 	}
 	last, _ := s.Backup.LastChange()

@@ -7,6 +7,8 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
@@ -47,6 +49,21 @@ func TestTheWriteThatEncryptsASecretAnewAlsoAsksForTheWipe(t *testing.T) {
 		}
 		if encrypted, wiped := revisions["crawl/"+id], revisions[kv.WipeKey]; err != nil || wiped != encrypted {
 			t.Errorf("it was encrypted at revision %d, and the wipe was asked for at %d: %v", encrypted, wiped, err)
+		}
+	})
+}
+
+func TestTheClientSecretOfASignInOutlastsTheClustersSecret(t *testing.T) {
+	simulate(t, options{}, func(c *cluster) {
+		l, next := c.ledgers[0], ledger.Cipher{Secret: "a new secret", OldSecret: c.ledgers[0].Cipher().Secret}
+		must(l.CreateTenantOnce(c.ctx, ledger.OwnWork, "library", nil, ""))
+		if err := l.SetSignIn(c.ctx, ledger.OwnWork, "library", &wire.SignIn{Issuer: "https://login.test"}, "hunter2"); err != nil {
+			t.Fatal(err)
+		}
+		must(c.term.Reencrypt(c.ctx, next))
+		kept := must(ledger.Read(c.ctx, l, ledger.Latest, func(s *rules.State) (*wire.SignIn, error) { return s.Accounts.SignIn("library") })).ClientSecret
+		if got, err := (ledger.Cipher{Secret: next.Secret}).Decrypt(kept); got != "hunter2" || got == kept {
+			t.Errorf("the ledger has %q, which gives %q: %v", kept, got, err)
 		}
 	})
 }

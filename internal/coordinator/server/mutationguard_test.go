@@ -195,14 +195,23 @@ func TestNoChangeOutlivesItsToken(t *testing.T) {
 	}
 }
 
+func TestTheOperatorsCallForATenantMakesNoTokenAfterItsDeletion(t *testing.T) {
+	cluster, operator := start(t)
+	cluster.Tenant(t, "library")
+	remove := func() { operator.want(204, "DELETE /v1/tenants/library?confirm=library", "") }
+	if status := operator.during("POST /v1/tokens", `{"name": "Ada", "role": "admin"}`, remove, api.TenantHeader+": library"); status != http.StatusNotFound {
+		t.Errorf("it got %d", status)
+	}
+}
+
 // during makes a call, and does something after it has been let in and before its body is sent.
-func (u user) during(line, body string, meanwhile func()) (status int) {
+func (u user) during(line, body string, meanwhile func(), header ...string) (status int) {
 	conn, err := net.Dial("tcp", strings.TrimPrefix(u.url, "http://"))
 	if err != nil {
 		u.t.Fatal(err)
 	}
 	defer conn.Close()
-	fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n", line, u.token, len(body))
+	fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nExpect: 100-continue\r\nContent-Length: %d\r\n%s\r\n", line, u.token, len(body), strings.Join(append(header, ""), "\r\n"))
 	for answers := bufio.NewReader(conn); ; {
 		answer, err := http.ReadResponse(answers, nil)
 		if err != nil {

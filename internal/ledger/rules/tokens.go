@@ -149,9 +149,13 @@ func (s *Accounts) endTokens(t *Tx, tenant string) {
 	}
 }
 
-// CheckCaller lets the decision stand only while a token is valid. The operator's own is nil, and never ends.
-func (s *Accounts) CheckCaller(t *Tx, token *wire.TokenRecord) error {
+// CheckCaller lets the decision stand only while a token is valid. The operator's own is nil,
+// and never ends. But it cannot act for a tenant that has been deleted since the call began.
+func (s *Accounts) CheckCaller(t *Tx, tenant string, token *wire.TokenRecord) error {
 	if token == nil {
+		if s.tenants[tenant] != nil && s.tenant(t, tenant).Deleted != 0 {
+			return errNoTenant
+		}
 		return nil
 	}
 	t.depend(keyTokensChanged + token.Tenant)

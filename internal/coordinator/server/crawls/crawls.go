@@ -84,7 +84,7 @@ func (s *Service) checkToken(ctx context.Context, caller httpapi.Caller) error {
 		return nil
 	}
 	return s.cfg.Ledger.Require(ctx, ledger.Latest, ledger.ReadOnly(), func(state *rules.State, t *rules.Tx) error {
-		return state.Accounts.CheckCaller(t, caller.Token)
+		return state.Accounts.CheckCaller(t, caller.Tenant, caller.Token)
 	})
 }
 

@@ -140,6 +140,10 @@ func TestAPersonGetsTheHighestRoleOfTheirGroupsForTwelveHours(t *testing.T) {
 	if tokens := must(c.admin.ListTokens(t.Context())).Tokens; len(tokens) != 3 {
 		t.Errorf("the tokens are %+v", tokens)
 	}
+	trail := must(c.admin.Audit(t.Context(), api.AuditQuery{Who: "ada@example.org", Limit: 10})).Events
+	if len(trail) != 3 || trail[0].Path != "/v1/sign-in" {
+		t.Errorf("the trail has %+v", trail)
+	}
 }
 
 func TestACodeIsOfNoUseToAnotherAttempt(t *testing.T) {
