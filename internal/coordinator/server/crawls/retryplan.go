@@ -78,7 +78,7 @@ func (s *Service) planRetry(ctx context.Context, consistency ledger.Consistency,
 	if err != nil {
 		return spec, nil, err
 	} else if urls == 0 {
-		return spec, nil, fmt.Errorf("%w: no URL of the crawl failed, was cut short or got an error that may pass", ledger.ErrConflict)
+		return spec, nil, fmt.Errorf("%w: no URL of the crawl failed, was cut short or got an error that may pass; to ask again after another answer, such as 404, name the URLs", ledger.ErrConflict)
 	}
 	if urls > seedfile.MaxSeeds {
 		return spec, nil, httpapi.Invalid("body", "a retry may have at most %d URLs", seedfile.MaxSeeds)
