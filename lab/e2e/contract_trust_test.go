@@ -122,7 +122,7 @@ func workersToken(u user) {
 	intruder.call(401, "GET", "/metrics", "")
 	for path, methods := range paths {
 		for method := range methods.(map[string]any) {
-			if path != "/healthz" && path != "/openapi.json" {
+			if path != "/healthz" && path != "/openapi.json" && !strings.HasSuffix(path, "/sign-in/attempt") { // These are for anyone.
 				intruder.call(401, strings.ToUpper(method), strings.ReplaceAll(path, "{id}", j.id), "")
 			}
 		}

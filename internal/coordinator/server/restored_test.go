@@ -30,6 +30,7 @@ func effects() map[string]string {
 		"create-token": "Ada", "delete-token": "!Ada", "create-seed-list": `"seeds":1`, "delete-seed-list": `!"seeds":1`,
 		"create-import": `!"imports":[]`, "delete-import": `"imports":[]`,
 		"set-host": `"delay_ms":7`, "update-host": `"delay_ms":8`, "delete-host": `!"delay_ms":7`,
+		"set-sign-in": `"first"`, "delete-sign-in": `!"first"`, "delete-tenant": `"status":404`,
 		"create-tenant": `"revoked":false`, "update-tenant": `"max_queued":2,`, "rotate-token": `"revoked":false`, "revoke-token": `"revoked":true`,
 	}
 }

@@ -134,7 +134,7 @@ func (s *Service) Authenticate(r *http.Request, consistency ledger.Consistency, 
 	var posted api.SignInAnswer
 	body, err := io.ReadAll(io.LimitReader(r.Body, maxAnswerBytes+1))
 	if err != nil || len(body) > maxAnswerBytes || json.Unmarshal(body, &posted) != nil {
-		return nobody, httpapi.Invalid("body", "it must be JSON with attempt and answer, of %d KiB at most", maxAnswerBytes>>10)
+		return nobody, refuse("the body must be JSON with attempt and answer, of %d KiB at most", maxAnswerBytes>>10)
 	}
 	r.Body = io.NopCloser(bytes.NewReader(body)) // for the handler
 
