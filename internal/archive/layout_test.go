@@ -146,7 +146,7 @@ func TestExtentsAreSealedUnreadAndEveryWayOfReadingFindsThem(t *testing.T) {
 			r, err := OpenFile(t.Context(), m, file, nil)
 			m.check(err)
 			data, err := io.ReadAll(r)
-			if m.check(err); !warc.IsSound(data) {
+			if m.check(err); !warc.UnpacksFrom(bytes.NewReader(data), true, nil) {
 				t.Errorf("%s is no WARC", file.Object)
 			}
 			filed = append(filed, data[file.HeaderBytes:]...)
@@ -171,7 +171,7 @@ func TestTheWARCsInACrawlsFolderHoldEachRecordOnce(t *testing.T) {
 		var all []byte
 		for _, name := range m.names() {
 			data, err := store.Read(t.Context(), m, name)
-			if all = append(all, data...); err != nil || !warc.IsSound(data) {
+			if all = append(all, data...); err != nil || !warc.UnpacksFrom(bytes.NewReader(data), true, nil) {
 				t.Errorf("%s is no WARC: %v", name, err)
 			}
 		}
@@ -306,4 +306,26 @@ func TestExtentsAreReadForTheDigestsByOneNodeOnly(t *testing.T) {
 			t.Errorf("the second node read %d of %d bytes", read, len(m.data))
 		}
 	}
+}
+
+func TestSkippingFromRecordToRecordReadsNoSpanAgainAndAgain(t *testing.T) {
+	forMixes(t, func(t *testing.T, m *mixed) {
+		m.seal(1 << 20)
+		r, err := Open(t.Context(), m, m.source)
+		m.check(err)
+		defer r.Close()
+		before := m.Stats().GetBytes
+		for at, got := 0, make([]byte, 10); at+len(got) <= len(m.data); at += 50 {
+			_, err := r.Seek(int64(len(m.info())+at), io.SeekStart)
+			m.check(err)
+			_, err = io.ReadFull(r, got)
+			if m.check(err); !bytes.Equal(got, m.data[at:][:len(got)]) {
+				t.Fatalf("the bytes at %d differ", at)
+			}
+		}
+		// Some spans are read ahead in vain.
+		if read := m.Stats().GetBytes - before; read > 10*int64(len(m.data)) {
+			t.Errorf("%d bytes were read from the store, for an archive of %d", read, len(m.data))
+		}
+	})
 }

@@ -263,7 +263,7 @@ func (r *Reader) fetchAhead(spans []*wire.Span, at int64) {
 	}
 }
 
-// Seek implements io.Seeker.
+// Seek implements io.Seeker. It costs no read if it only skips bytes that are at hand, such as the request between two responses.
 func (r *Reader) Seek(offset int64, whence int) (int64, error) {
 	switch whence {
 	case io.SeekCurrent:
@@ -274,10 +274,12 @@ func (r *Reader) Seek(offset int64, whence int) (int64, error) {
 	if offset < 0 {
 		return 0, errors.New("seek before the start of the archive")
 	}
-	if offset != r.offset {
-		r.offset = offset
+	if skipped := offset - r.offset; 0 <= skipped && skipped <= int64(len(r.current)) {
+		r.current = r.current[skipped:]
+	} else {
 		r.drop()
 	}
+	r.offset = offset
 	return offset, nil
 }
 
