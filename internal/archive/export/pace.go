@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/archive"
@@ -19,8 +20,12 @@ import (
 // of the work, and cannot run ahead of the rendering.
 type pacer struct {
 	cores *fair.Limit
-	rest  float64 // for each unit of work, on a node with fewer than four cores
+	rest  float64      // for each unit of work, on a node with fewer than four cores
+	owed  atomic.Int64 // of that rest, as a time.Duration
 }
+
+// shortestRest is there because no sleep is as short as the work on a small page.
+const shortestRest = 5 * time.Millisecond
 
 func newPacer(cores int) *pacer {
 	return &pacer{cores: fair.NewLimit(1, int64(max(1, cores/4))), rest: max(0, 4/float64(cores)-1)}
@@ -32,7 +37,9 @@ func (p *pacer) compute(ctx context.Context, tenant string, work func()) error {
 		began := time.Now()
 		work()
 		worked := min(time.Since(began), time.Second) // Beyond that, the process was frozen.
-		time.Sleep(time.Duration(p.rest * float64(worked)))
+		if time.Duration(p.owed.Add(int64(p.rest*float64(worked)))) >= shortestRest {
+			time.Sleep(time.Duration(p.owed.Swap(0)))
+		}
 		return nil
 	})
 }
