@@ -7,8 +7,6 @@ import (
 	"io"
 	"sync"
 
-	"github.com/klauspost/compress/gzip"
-
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/archive/warc"
 	"github.com/harborlight/fairshare/internal/store"
@@ -147,14 +145,9 @@ func (r *Records) readAlone(a *located, data []byte, record index.Place) bool {
 	return err == nil && readMember(r.ctx, r.store, object, offset, data, soundIn(object, record)) == nil
 }
 
-// soundIn returns the test for some records of an object, which must end with a certain one.
-func soundIn(object string, last index.Place) func([]byte) bool {
-	unpacks := warc.IsSound
-	if pack.IsImported(object) {
-		unpacks = warc.Unpacks
-	}
+// soundIn returns the test for a record of an object.
+func soundIn(object string, record index.Place) func([]byte) bool {
 	return func(data []byte) bool {
-		member, err := gzip.NewReader(bytes.NewReader(data[max(0, int64(len(data))-last.Length):]))
-		return err == nil && last.Names(bufio.NewReader(member)) && unpacks(data)
+		return warc.UnpacksFrom(bytes.NewReader(data), !pack.IsImported(object), record.Names)
 	}
 }

@@ -159,7 +159,7 @@ func (f *Foreign) Read(text *bufio.Reader, echo io.Writer) (*Entry, error) {
 }
 
 // isPart reports whether a response has only a part of its file: less than its head says, or a range.
-func isPart(e *Entry, head fieldMap) bool {
+func isPart(e *Entry, head fieldList) bool {
 	if e.Status == http.StatusPartialContent {
 		return !strings.EqualFold(head.get("Content-Range"), fmt.Sprintf("bytes 0-%d/%d", e.Bytes-1, e.Bytes))
 	}
@@ -185,7 +185,7 @@ func BeginsRecord(text *bufio.Reader) bool {
 	return string(start) == "WARC/"
 }
 
-func (f *Foreign) readHeader(text *bufio.Reader) (fieldMap, error) {
+func (f *Foreign) readHeader(text *bufio.Reader) (fieldList, error) {
 	if _, err := skipNewlines(text); err != nil {
 		return nil, err
 	} else if !BeginsRecord(text) {
@@ -205,8 +205,8 @@ func (f *Foreign) readHeader(text *bufio.Reader) (fieldMap, error) {
 	return fieldsOf(string(f.header)), nil
 }
 
-func fieldsOf(head string) fieldMap {
-	fields := fieldMap{}
+func fieldsOf(head string) fieldList {
+	fields := make(fieldList, 0, 16)
 	for line := range strings.Lines(warc.Unfold(head)) {
 		fields.add(strings.TrimSuffix(line, "\n"))
 	}
@@ -258,7 +258,7 @@ func dateOf(field string) (_ time.Time, ok bool) {
 	return time.Time{}, false
 }
 
-func (f *Foreign) describe(header fieldMap, head string, body []byte) (exchangePart, error) {
+func (f *Foreign) describe(header fieldList, head string, body []byte) (exchangePart, error) {
 	record := exchangePart{id: word(header.get("WARC-Record-ID")), concurrent: concurrentTo(string(f.header))}
 	kind := strings.ToLower(header.get("WARC-Type"))
 	if kind == warc.TypeRequest {
@@ -280,7 +280,7 @@ func (f *Foreign) describe(header fieldMap, head string, body []byte) (exchangeP
 		e.BodyDigest = kind
 	}
 	_, status := warc.StatusLine(head)
-	if contentType, ok := fieldsOf(head)["content-type"]; ok {
+	if contentType, ok := fieldsOf(head).find("content-type"); ok {
 		e.SetType(strings.Clone(contentType[:min(len(contentType), maxWordBytes)]))
 	}
 	if e.Status = int64(status); kind == warc.TypeRevisit || status == http.StatusNotModified { // A browser has had the page from its cache.
@@ -298,7 +298,7 @@ func (f *Foreign) describe(header fieldMap, head string, body []byte) (exchangeP
 }
 
 // isSignedIn takes a record's fields. Before format 12 they had no mark, but a page's record had the outline of its session's localStorage.
-func isSignedIn(header fieldMap) bool {
+func isSignedIn(header fieldList) bool {
 	return header.get(warc.FieldSignedIn) != "" || strings.Contains(header.get("WARC-JSON-Metadata"), crawl.Redacted)
 }
 
@@ -308,7 +308,7 @@ func hasCredentials(head string) bool {
 	return strings.Contains(fields, crawl.Redacted) || fieldsOf(head).get("Authorization") != ""
 }
 
-func (e *Entry) setRevisit(header fieldMap) {
+func (e *Entry) setRevisit(header fieldList) {
 	e.Kind, e.Truncated = KindRevisit, ""
 	notModified := e.Status == http.StatusNotModified || strings.Contains(header.get("WARC-Profile"), "server-not-modified")
 	if notModified && e.HasNoPayload() { // The digest is its own, and not its original's.

@@ -124,7 +124,7 @@ func (s *scanner) record() (*Entry, error) {
 	case e.Kind == KindBuilt:
 		e.Detail = header.get(warc.FieldBuiltOn)
 	case e.Failure != "":
-		var block fieldMap
+		var block fieldList
 		block, err = s.readFields()
 		e.Status, e.Detail = FailureStatus(crawl.Skip(e.Failure)), block.get("detail")
 	default:
@@ -194,21 +194,36 @@ func (s *scanner) readResponse(e *Entry, blockBytes int64) error {
 	_, status := warc.StatusLine(line)
 	e.Status = int64(status)
 	header, err := s.readFields()
-	if contentType, ok := header["content-type"]; ok {
+	if contentType, ok := header.find("content-type"); ok {
 		e.SetType(contentType)
 	}
 	e.Bytes = max(0, blockBytes-(s.position()-start))
 	return err
 }
 
-// A fieldMap has the first value of each name, which is in lower case.
-type fieldMap map[string]string
+// A fieldList has a header's fields in order. Few of them are asked for, so a map would cost more than it saves.
+type fieldList []field
 
-func (f fieldMap) get(name string) string { return f[strings.ToLower(name)] }
+type field struct{ name, value string }
+
+// get returns the first value of a name, which may be in any case.
+func (f fieldList) get(name string) string {
+	value, _ := f.find(name)
+	return value
+}
+
+func (f fieldList) find(name string) (value string, found bool) {
+	for _, field := range f {
+		if len(field.name) == len(name) && strings.EqualFold(field.name, name) {
+			return field.value, true
+		}
+	}
+	return "", false
+}
 
 // readFields reads "name: value" lines up to an empty one, with which every record ends.
-func (s *scanner) readFields() (fieldMap, error) {
-	fields := fieldMap{}
+func (s *scanner) readFields() (fieldList, error) {
+	fields := fieldList{}
 	for {
 		line, err := s.readLine()
 		if err != nil || line == "" {
@@ -218,12 +233,9 @@ func (s *scanner) readFields() (fieldMap, error) {
 	}
 }
 
-func (f fieldMap) add(line string) {
+func (f *fieldList) add(line string) {
 	name, value, _ := strings.Cut(line, ":")
-	name = strings.ToLower(strings.TrimRight(name, " \t"))
-	if _, seen := f[name]; !seen {
-		f[name] = strings.Trim(value, " \t\r")
-	}
+	*f = append(*f, field{strings.TrimRight(name, " \t"), strings.Trim(value, " \t\r")})
 }
 
 func (s *scanner) readLine() (string, error) {

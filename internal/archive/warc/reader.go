@@ -9,17 +9,19 @@ import (
 	"io"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/klauspost/compress/gzip"
 )
 
 // Block returns the block of a record without any interim responses, and for a resource an HTTP head before it.
 func Block(record io.Reader) (io.Reader, error) {
-	member, err := gzip.NewReader(record)
-	if err != nil {
+	u := unpackers.Get().(*unpacker)
+	if err := u.member.Reset(record); err != nil {
 		return nil, fmt.Errorf("read record: %w", err)
 	}
-	text := bufio.NewReader(member)
+	text := u.text
+	text.Reset(&u.member)
 	fields, err := ReadFields(text)
 	if err != nil {
 		return nil, fmt.Errorf("read record's header: %w", err)
@@ -28,11 +30,27 @@ func Block(record io.Reader) (io.Reader, error) {
 	}
 	length, err := strconv.ParseInt(fields["content-length"], 10, 64)
 	if strings.EqualFold(fields["warc-type"], TypeResource) {
-		return io.MultiReader(strings.NewReader(ResourceHead(fields["content-type"])), io.LimitReader(text, length)), err
+		return io.MultiReader(strings.NewReader(ResourceHead(fields["content-type"])), &lent{io.LimitReader(text, length), u, nil}), err
 	}
 	start, _ := text.Peek(int(min(max(length, 0), maxInterimBytes))) // The next read meets the error again.
 	skipped, _ := text.Discard(InterimBytes(start))
-	return io.LimitReader(text, length-int64(skipped)), err
+	return &lent{io.LimitReader(text, length-int64(skipped)), u, nil}, err
+}
+
+// A lent reader gives its unpacker back once it has ended. One that is left unfinished goes to the garbage collector.
+type lent struct {
+	block io.Reader
+	from  *unpacker
+	end   error
+}
+
+func (l *lent) Read(p []byte) (n int, _ error) {
+	if l.end == nil {
+		if n, l.end = l.block.Read(p); l.end != nil {
+			unpackers.Put(l.from)
+		}
+	}
+	return n, l.end
 }
 
 // HasField reports whether a record's header can be read, and has a field.
@@ -103,43 +121,34 @@ func Revisited(revisit, original io.Reader) (io.Reader, error) {
 	return io.MultiReader(head, body), nil
 }
 
-// IsSound reports whether data is whole records as this package writes them. Gzip's checksum
-// leaves out a member's header, so that must be one of ours, which differ only in their time.
-func IsSound(data []byte) bool { return unpacks(data, true) }
-
-// Unpacks is IsSound for records that another program has compressed. It cannot vouch for the times in gzip's headers, which no reader heeds.
-func Unpacks(data []byte) bool { return unpacks(data, false) }
-
-func unpacks(data []byte, own bool) bool {
-	var member gzip.Reader
-	for rest := bytes.NewReader(data); rest.Len() > 0; {
-		header := string(data[len(data)-rest.Len():][:min(rest.Len(), len(ownHeader))])
-		if own && header != ownHeader && header != libraryHeader || member.Reset(rest) != nil {
-			return false
-		}
-		member.Multistream(false)
-		if _, err := io.Copy(io.Discard, &member); err != nil {
-			return false
-		}
-	}
-	return true
+// An unpacker is kept for the next record, since making one takes longer than reading a small page.
+type unpacker struct {
+	member     gzip.Reader
+	rest, text *bufio.Reader
 }
 
-// UnpacksFrom is IsSound, or Unpacks, for records of any size. Unless fits is nil, there must be one, and it must accept the start of each.
+var unpackers = sync.Pool{New: func() any { return &unpacker{rest: bufio.NewReaderSize(nil, 16<<10), text: bufio.NewReader(nil)} }}
+
+// UnpacksFrom reports whether it has read whole records. Unless fits is nil, there must be one, and it must accept the start of each.
+//
+// Gzip's checksum leaves out a member's header. So that of our own records must be one of ours, which differ only in their time.
+// For another program's records it cannot vouch for those times, which no reader heeds.
 func UnpacksFrom(records io.Reader, own bool, fits func(*bufio.Reader) bool) bool {
-	var member gzip.Reader
-	for rest, n := bufio.NewReaderSize(records, 64<<10), 0; ; n++ {
-		header, err := rest.Peek(len(ownHeader))
+	u := unpackers.Get().(*unpacker)
+	defer unpackers.Put(u)
+	defer u.rest.Reset(nil)
+	u.rest.Reset(records)
+	for n := 0; ; n++ {
+		header, err := u.rest.Peek(len(ownHeader))
 		if len(header) == 0 {
 			return err == io.EOF && (n > 0 || fits == nil)
-		} else if own && string(header) != ownHeader && string(header) != libraryHeader || member.Reset(rest) != nil {
+		} else if own && string(header) != ownHeader && string(header) != libraryHeader || u.member.Reset(u.rest) != nil {
 			return false
 		}
-		member.Multistream(false)
-		text := bufio.NewReader(&member)
-		if fits != nil && !fits(text) {
+		u.member.Multistream(false)
+		if u.text.Reset(&u.member); fits != nil && !fits(u.text) {
 			return false
-		} else if _, err := io.Copy(io.Discard, struct{ io.Reader }{text}); err != nil {
+		} else if _, err := io.Copy(io.Discard, struct{ io.Reader }{u.text}); err != nil {
 			return false
 		}
 	}
