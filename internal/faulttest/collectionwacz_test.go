@@ -235,7 +235,7 @@ func TestACollectionsDownloadHasTheOriginalsOfImportsThatHaveLeft(t *testing.T) 
 	})
 }
 
-func TestACollectionsDownloadReplaysAStyleSheetThatALaterCrawlHasMended(t *testing.T) {
+func TestACollectionsDownloadReplaysAStyleSheetThatAnotherCrawlHasSaved(t *testing.T) {
 	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.open(outlet{})
@@ -245,9 +245,12 @@ func TestACollectionsDownloadReplaysAStyleSheetThatALaterCrawlHasMended(t *testi
 		nextSecond()
 		n.edit(func() { clear(o.broken) })
 		n.save("news", []string{o.url("/")}, "")
-		for _, query := range []string{"", "to=" + to} {
+		from := nextSecond()
+		n.edit(func() { o.broken["/site.css"] = http.StatusServiceUnavailable })
+		n.save("news", []string{o.url("/")}, "")
+		for _, query := range []string{"", "to=" + to, "from=" + from} {
 			p := n.downloadNews(query)
-			if sheets := p.bodies[o.url("/site.css")]; len(sheets) != 1 || !strings.Contains(sheets[0], "@font-face") || len(p.bodies[o.url("/font-0.woff")]) != 1 || !strings.Contains(p.warc, "HTTP/1.1 404") {
+			if sheets := p.bodies[o.url("/site.css")]; len(sheets) != 1 || !strings.Contains(sheets[0], "@font-face") || len(p.bodies[o.url("/font-0.woff")]) != 1 || !strings.Contains(p.warc, "HTTP/1.1 404") && !strings.Contains(p.warc, "HTTP/1.1 503") {
 				n.Errorf("the download of %q has the style sheets %q among %q", query, sheets, p.listed)
 			}
 		}

@@ -215,7 +215,7 @@ func captureBytes(c *collection.Capture) int { return 800 + 3*len(c.Key) }
 func isBad(e *index.Entry) bool { return e.NeedsRetry() || e.IsEmbed() && e.IsError() }
 
 // borrowAll returns the sorted rows of one URL's captures and of their originals, with each record once.
-// A replay tool takes the capture that is nearest in time, so a bad capture gets no line in the index if a good one follows it.
+// A replay tool takes the capture that is nearest in time, so a bad capture gets no line in the index where our own replay would show a good one.
 func borrowAll(captures []collection.Capture) []index.Row {
 	if len(captures) == 1 && !captures[0].IsRevisit() {
 		return []index.Row{borrow(captures[0].Key, captures[0].Entry, captures[0].Place(captures[0].Crawl))}
@@ -239,7 +239,8 @@ func borrowAll(captures []collection.Capture) []index.Row {
 	}
 	for _, c := range captures {
 		own := record{c.Crawl, c.Offset}
-		if _, isOriginal := rows[own]; !isOriginal && isBad(&c.Entry) && lastGood[c.Name()].After(c.Time) {
+		good, hasGood := lastGood[c.Name()]
+		if _, isOriginal := rows[own]; !isOriginal && isBad(&c.Entry) && (good.After(c.Time) || hasGood && c.NeedsRetry()) {
 			c.Failure = "replaced"
 		}
 		rows[own] = borrow(c.Key, c.Entry, c.Place(c.Crawl))
