@@ -288,6 +288,8 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 362 | [Single sign-on keeps no state, and gives each tenant a page of its own](362-single-sign-on.md) |
 | 363 | [A deleted tenant is a mark, and the leader deletes its things as a user would](363-deleting-a-tenant.md) |
 | 364 | [Testing an image, a Compose file and a chart without an engine](364-containers-without-an-engine.md) |
+| 354 | [Locked and cold copies](354-locked-and-cold-copies.md) |
+| 355 | [Slow downloads and imports](355-slow-downloads-and-imports.md) |
 | 358 | [Usage by month](358-usage-by-month.md) |
 | 359 | [The audit trail](359-the-audit-trail.md) |
 
