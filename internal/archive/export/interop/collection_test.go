@@ -27,7 +27,8 @@ func TestOtherToolsReplayAPartOfACollection(t *testing.T) {
 	cluster, dir := localtest.StartWith(t, "*="+server.Listener.Addr().String()), t.TempDir()
 	library := must(client.New(client.Config{URLs: []string{cluster.URL}, Token: cluster.Tenant(t, "library")}))
 	must(library.CreateCollection(t.Context(), api.CollectionRequest{Name: "manuals"}))
-	request := localtest.Hasty("http://manual.test/")
+	request := localtest.Hasty("http://manual.test/howto/", "http://manual.test/faq/")
+	request.Scope.Kind = new(crawl.ScopePrefix)
 	request.Collection, request.DedupAgainst = "manuals", crawl.DedupCollection
 	var last api.Crawl
 	for range 2 {
