@@ -41,16 +41,18 @@ func TestADividedCrawlThatIsCancelledWhileNoWorkerLivesHasItsLinksCountedLater(t
 			} else if final.Progress.Discovered < named {
 				breach = fmt.Errorf("it has discovered %d of %d URLs", final.Progress.Discovered, named)
 			}
-			knownbug.MayShow(t, "2792", breach)
+			knownbug.MayShow(t, "2792", breach) // Garbage is collected within seconds here.
 		}
 	}
-	forDividedSeeds(t, 1, someParts(), countLinks, func(r *run, _ *dice) {
-		r.sleep(15 * second)
+	forDividedSeeds(t, 2, someParts(), countLinks, func(r *run, _ *dice) {
+		r.sleep(15*second + time.Duration(r.seed)*310*ms%(5*second))
+		idle := time.Duration(r.seed%2) * 3 * time.Minute // Garbage is collected meanwhile.
 		r.during("all workers are lost", func() {
 			for _, lost := range r.workers {
 				r.process(lost).kill()
 			}
 			r.users[0].cancel()
+			r.sleep(idle)
 			for _, lost := range r.workers {
 				r.start(lost)
 			}

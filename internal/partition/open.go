@@ -19,6 +19,29 @@ import (
 
 // Open loads the partition of an assignment. A new one costs no I/O.
 func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time.Time) (*Partition, error) {
+	stored, err := pack.ReadLog(ctx, cfg.Store, a.Head.GetPosition())
+	if err != nil {
+		return nil, err
+	}
+	p, err := load(ctx, cfg, a, stored, clock)
+	if err != nil {
+		return nil, err
+	}
+	p.table = cfg.Agent.Open(p.crawl, p.token, p.policy(), cfg.Wake)
+	p.table.SetEmbedDelay(clock(), p.spec.Politeness.EmbedDelay())
+	p.hosts.inheritLongRest(clock(), a.Head.GetPosition().GetLastRequest())
+	p.table.SetOwner(p.owner)
+	if table := p.table; cfg.LookUp != nil && p.token == 1 {
+		table.Start(func(host string) {
+			cfg.LookUp(host, func(address string) { table.LookedUp(clock(), host, address) })
+		})
+	}
+	p.table.SetIgnoresRobots(!p.permits.obeysRobots())
+	return p, nil
+}
+
+// load is Open without the gate.
+func load(ctx context.Context, cfg Config, a *wire.Assignment, stored *pack.Log, clock func() time.Time) (*Partition, error) {
 	position := a.Head.GetPosition()
 	p := &Partition{
 		common: common{
@@ -44,10 +67,6 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 	p.counts.SlotUs, p.counts.BrowserUs = position.GetSlotUs(), position.GetBrowserUs()
 	p.intake.tiles = tileCount(position.GetTiles())
 	p.counts.NoSeedSaved = position.GetNoSeedSaved() || position.GetSaved() == 0
-	stored, err := pack.ReadLog(ctx, cfg.Store, position)
-	if err != nil {
-		return nil, err
-	}
 	p.commitLog.log = newLog(stored, a.Head, clock(), cfg.Logged)
 	p.half = halfOf(a.Head, stored.Entries)
 	entries := logOf(p.half, stored.Entries)
@@ -71,16 +90,6 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 	}
 	p.commitLog.logBytes = p.commitLog.log.size()
 	p.commitLog.chargeState()
-	p.table = cfg.Agent.Open(p.crawl, p.token, p.policy(), cfg.Wake)
-	p.table.SetEmbedDelay(clock(), p.spec.Politeness.EmbedDelay())
-	p.hosts.inheritLongRest(clock(), position.GetLastRequest())
-	p.table.SetOwner(p.owner)
-	if table := p.table; cfg.LookUp != nil && p.token == 1 {
-		table.Start(func(host string) {
-			cfg.LookUp(host, func(address string) { table.LookedUp(clock(), host, address) })
-		})
-	}
-	p.table.SetIgnoresRobots(!p.permits.obeysRobots())
 	return p, nil
 }
 

@@ -54,7 +54,7 @@ func rootSettings(a *wire.Assignment) (root.Settings, error) {
 	if err := json.Unmarshal(a.Spec, &spec); err != nil {
 		return root.Settings{}, fmt.Errorf("spec: %w: %w", pack.ErrDamaged, err)
 	}
-	return root.Settings{Limits: limitsOf(&spec), Version: a.Version, LimitVersion: a.LimitVersion, Run: a.Run, Parts: len(a.Parts), Lists: a.Lists}, nil
+	return root.Settings{Limits: limitsOf(&spec), Version: a.Version, LimitVersion: a.LimitVersion, Run: a.Run, OnlyCounts: a.OnlyCounts, Parts: len(a.Parts), Lists: a.Lists}, nil
 }
 
 // Update applies a later version of the assignment.

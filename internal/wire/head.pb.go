@@ -2355,7 +2355,7 @@ type AdoptedPart struct {
 	Number        int32                  `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	FirstBucket   int32                  `protobuf:"varint,2,opt,name=first_bucket,json=firstBucket,proto3" json:"first_bucket,omitempty"`
 	EndBucket     int32                  `protobuf:"varint,3,opt,name=end_bucket,json=endBucket,proto3" json:"end_bucket,omitempty"`
-	Position      *Position              `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"` // without its log
+	Position      *Position              `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"` // its log may have been collected
 	State         *PartState             `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
 	Granted       int64                  `protobuf:"varint,6,opt,name=granted,proto3" json:"granted,omitempty"` // under state.limit_version
 	unknownFields protoimpl.UnknownFields

@@ -1028,6 +1028,7 @@ type Assignment struct {
 	Parts         []*PartRange `protobuf:"bytes,270,rep,name=parts,proto3" json:"parts,omitempty"`                                    // all of them, in the order of their numbers
 	LimitVersion  int64        `protobuf:"varint,271,opt,name=limit_version,json=limitVersion,proto3" json:"limit_version,omitempty"` // as in CrawlRecord
 	MaySplit      bool         `protobuf:"varint,272,opt,name=may_split,json=maySplit,proto3" json:"may_split,omitempty"`             // the ledger would not decline to split it
+	OnlyCounts    bool         `protobuf:"varint,335,opt,name=only_counts,json=onlyCounts,proto3" json:"only_counts,omitempty"`       // it is the root of a cancelled crawl, and must adopt nothing
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1174,11 +1175,19 @@ func (x *Assignment) GetMaySplit() bool {
 	return false
 }
 
+func (x *Assignment) GetOnlyCounts() bool {
+	if x != nil {
+		return x.OnlyCounts
+	}
+	return false
+}
+
 // PartRange says which buckets a part owns.
 type PartRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Partition     string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
 	Buckets       *Buckets               `protobuf:"bytes,2,opt,name=buckets,proto3" json:"buckets,omitempty"`
+	Position      *Position              `protobuf:"bytes,335,opt,name=position,proto3" json:"position,omitempty"` // if the assignment only counts
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1223,6 +1232,13 @@ func (x *PartRange) GetPartition() string {
 func (x *PartRange) GetBuckets() *Buckets {
 	if x != nil {
 		return x.Buckets
+	}
+	return nil
+}
+
+func (x *PartRange) GetPosition() *Position {
+	if x != nil {
+		return x.Position
 	}
 	return nil
 }
@@ -1946,7 +1962,7 @@ const file_ledger_proto_rawDesc = "" +
 	"WatchReply\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12/\n" +
 	"\achanged\x18\x02 \x03(\v2\x15.fairshare.AssignmentR\achanged\x12\x18\n" +
-	"\aremoved\x18\x03 \x03(\tR\aremoved\"\x88\x04\n" +
+	"\aremoved\x18\x03 \x03(\tR\aremoved\"\xaa\x04\n" +
 	"\n" +
 	"Assignment\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x18\n" +
@@ -1964,10 +1980,13 @@ const file_ledger_proto_rawDesc = "" +
 	"\tbacked_up\x18F \x01(\bR\bbackedUp\x12+\n" +
 	"\x05parts\x18\x8e\x02 \x03(\v2\x14.fairshare.PartRangeR\x05parts\x12$\n" +
 	"\rlimit_version\x18\x8f\x02 \x01(\x03R\flimitVersion\x12\x1c\n" +
-	"\tmay_split\x18\x90\x02 \x01(\bR\bmaySplit\"W\n" +
+	"\tmay_split\x18\x90\x02 \x01(\bR\bmaySplit\x12 \n" +
+	"\vonly_counts\x18\xcf\x02 \x01(\bR\n" +
+	"onlyCounts\"\x89\x01\n" +
 	"\tPartRange\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12,\n" +
-	"\abuckets\x18\x02 \x01(\v2\x12.fairshare.BucketsR\abuckets\"-\n" +
+	"\abuckets\x18\x02 \x01(\v2\x12.fairshare.BucketsR\abuckets\x120\n" +
+	"\bposition\x18\xcf\x02 \x01(\v2\x13.fairshare.PositionR\bposition\"-\n" +
 	"\rHolderRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\"S\n" +
 	"\vHolderReply\x12\x18\n" +
@@ -2093,23 +2112,24 @@ var file_ledger_proto_depIdxs = []int32{
 	30, // 8: fairshare.Assignment.lists:type_name -> fairshare.SeedListRef
 	16, // 9: fairshare.Assignment.parts:type_name -> fairshare.PartRange
 	31, // 10: fairshare.PartRange.buckets:type_name -> fairshare.Buckets
-	20, // 11: fairshare.CommitRequest.commits:type_name -> fairshare.Commit
-	32, // 12: fairshare.Commit.position:type_name -> fairshare.Position
-	0,  // 13: fairshare.Commit.ending:type_name -> fairshare.Ending
-	33, // 14: fairshare.Commit.conclusion:type_name -> fairshare.Conclusion
-	22, // 15: fairshare.CommitReply.results:type_name -> fairshare.CommitResult
-	34, // 16: fairshare.CommitResult.gaps:type_name -> fairshare.Gap
-	24, // 17: fairshare.Recollections.crawls:type_name -> fairshare.Recollection
-	28, // 18: fairshare.Recollection.head:type_name -> fairshare.Head
-	28, // 19: fairshare.Recollection.last:type_name -> fairshare.Head
-	28, // 20: fairshare.Recollection.at_stop:type_name -> fairshare.Head
-	13, // 21: fairshare.RenewRequest.HeldEntry.value:type_name -> fairshare.AssignmentVersion
-	13, // 22: fairshare.WatchRequest.KnownEntry.value:type_name -> fairshare.AssignmentVersion
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	32, // 11: fairshare.PartRange.position:type_name -> fairshare.Position
+	20, // 12: fairshare.CommitRequest.commits:type_name -> fairshare.Commit
+	32, // 13: fairshare.Commit.position:type_name -> fairshare.Position
+	0,  // 14: fairshare.Commit.ending:type_name -> fairshare.Ending
+	33, // 15: fairshare.Commit.conclusion:type_name -> fairshare.Conclusion
+	22, // 16: fairshare.CommitReply.results:type_name -> fairshare.CommitResult
+	34, // 17: fairshare.CommitResult.gaps:type_name -> fairshare.Gap
+	24, // 18: fairshare.Recollections.crawls:type_name -> fairshare.Recollection
+	28, // 19: fairshare.Recollection.head:type_name -> fairshare.Head
+	28, // 20: fairshare.Recollection.last:type_name -> fairshare.Head
+	28, // 21: fairshare.Recollection.at_stop:type_name -> fairshare.Head
+	13, // 22: fairshare.RenewRequest.HeldEntry.value:type_name -> fairshare.AssignmentVersion
+	13, // 23: fairshare.WatchRequest.KnownEntry.value:type_name -> fairshare.AssignmentVersion
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }

@@ -31,7 +31,7 @@ func (s *Crawls) cancel(t *Tx, c *crawlState, head *wire.Head) {
 	record.State, record.Reason, record.Finished = string(crawl.Cancelled), "", t.env.Now.UnixNano()
 	head.Holder, head.Standby, head.Copies = "", "", nil
 	head.Token++
-	if head.Position.GetCountsLate() && record.Suspicion == nil && !c.isDivided() { // A suspect would run outside a cell.
+	if head.Position.GetCountsLate() && record.Suspicion == nil { // A suspect would run outside a cell.
 		head.Counters = maxCounters
 	}
 	s.putCrawl(t, c.id, record, head)
@@ -60,6 +60,9 @@ func (c *crawlState) wantsHolder() bool {
 	}
 	return c.state() == crawl.Running || c.head.GetCounters() > 0 && c.head.Position.GetCountsLate()
 }
+
+// isCounting reports whether a partition is the root of a cancelled crawl, whose holder can only count its parts' links.
+func (c *crawlState) isCounting() bool { return c.head.GetDivided() && c.state() == crawl.Cancelled }
 
 // onlyCounts reports whether a commit leaves what a crawl has done as it is.
 func onlyCounts(from, to *wire.Position) bool {

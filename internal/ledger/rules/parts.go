@@ -140,6 +140,9 @@ func (s *Crawls) putPartition(t *Tx, c *crawlState, record *wire.CrawlRecord, he
 func (c *crawlState) ranges() (ranges []*wire.PartRange) {
 	for _, part := range c.whole().parts {
 		ranges = append(ranges, &wire.PartRange{Partition: part.id, Buckets: part.head.Buckets})
+		if c.isCounting() {
+			ranges[len(ranges)-1].Position = part.head.Position
+		}
 	}
 	return ranges
 }

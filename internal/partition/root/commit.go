@@ -63,7 +63,8 @@ func (r *Root) BeginCommit(now time.Time, checkpoint bool) *Commit {
 	if c.Position.Discovered = max(c.Position.Discovered, c.Position.Saved+c.Position.Failed, r.position.GetDiscovered()); c.Ending == wire.Ending_FINISH || !r.settings.Run {
 		c.Position.Discovered = max(c.Position.Discovered, listed)
 	}
-	c.Position.CountsLate = c.Position.CountsLate || c.Position.Discovered < listed
+	_, _, underWay := r.mailUnderWay()
+	c.Position.CountsLate = !r.settings.OnlyCounts && (c.Position.CountsLate || underWay || c.Position.Discovered < listed)
 	return c
 }
 
@@ -90,7 +91,7 @@ func pending(at *wire.Position) int64 { return at.Discovered - at.Saved - at.Fai
 // ending says how the root should leave its holder, if it should.
 func (r *Root) ending(now time.Time) (wire.Ending, string) {
 	switch s := r.settings; {
-	case !s.Run && r.partsHaveStopped(now):
+	case s.OnlyCounts, !s.Run && r.partsHaveStopped(now):
 		return wire.Ending_RELEASE, ""
 	case !s.Run, !r.isDone():
 	case r.hasAllPages():

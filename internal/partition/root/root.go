@@ -25,6 +25,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -39,6 +41,7 @@ type Settings struct {
 	Version      int64
 	LimitVersion int64
 	Run          bool
+	OnlyCounts   bool // the crawl is cancelled, so no part reports
 	Parts        int
 	Lists        []*wire.SeedListRef
 }
@@ -86,7 +89,7 @@ func Open(now time.Time, s Settings, position *wire.Position, log []*wire.LogEnt
 		r.parts = append(r.parts, &part{adopted: a, taken: a, committed: a})
 	}
 	if WasWhole(log) {
-		whole := &wire.AdoptedPart{Number: 1, EndBucket: wire.AllBuckets, Position: withoutLog(position)}
+		whole := &wire.AdoptedPart{Number: 1, EndBucket: wire.AllBuckets, Position: asAdopted(position)}
 		r.parts = []*part{{adopted: whole, committed: whole}}
 	}
 	r.sortParts()
@@ -191,7 +194,7 @@ func spansBetween(spans []*wire.Span, from, to int64) (between []*wire.Span, _ e
 func adoptedAt(report *wire.PartReport, before *wire.AdoptedPart) *wire.AdoptedPart {
 	a := &wire.AdoptedPart{
 		Number: numberOf(report), FirstBucket: report.FirstBucket, EndBucket: report.EndBucket,
-		Position: withoutLog(report.Position), State: report.State,
+		Position: asAdopted(report.Position), State: report.State,
 	}
 	if a.State.GetLimitVersion() == before.GetState().GetLimitVersion() {
 		a.Granted = before.GetGranted()
@@ -278,6 +281,21 @@ func (r *Root) totalsBeside(now time.Time, asker *part) *wire.Totals {
 		t.Fetching, t.Working, t.Own = t.Fetching || s.Fetching, t.Working || s.Working, t.Own || s.Own
 	}
 	return t
+}
+
+// Adopted returns the parts as the crawl's archive has them.
+func (r *Root) Adopted() (parts []*wire.AdoptedPart) {
+	for _, p := range r.parts {
+		parts = append(parts, p.adopted)
+	}
+	return parts
+}
+
+// Counted takes the URLs that a part of a cancelled crawl has discovered, with its mail.
+func (r *Root) Counted(number int32, discovered int64) {
+	p := r.find(number)
+	p.adopted = proto.CloneOf(p.adopted)
+	p.adopted.Position.Discovered = max(p.adopted.Position.Discovered, discovered)
 }
 
 // partCount may lack parts that splits have made since the root was assigned.

@@ -14,10 +14,10 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// withoutLog returns a part's position without what only its own holders and the garbage collector need.
-func withoutLog(at *wire.Position) *wire.Position {
+// asAdopted returns a part's position without what only its own holders and the garbage collector need.
+func asAdopted(at *wire.Position) *wire.Position {
 	at = proto.CloneOf(at)
-	at.Log, at.Added, at.OldestGeneration, at.NewestGeneration, at.LastRequest = nil, nil, 0, 0, nil
+	at.Added, at.OldestGeneration, at.NewestGeneration, at.LastRequest = nil, 0, 0, nil
 	return at
 }
 

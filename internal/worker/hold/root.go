@@ -99,6 +99,9 @@ func (r *rootHolder) keepCommitting(followed *wire.Assignment) error {
 	if err != nil {
 		return err
 	}
+	if followed.OnlyCounts {
+		return r.countLinks(root, followed)
+	}
 	r.root.Store(root)
 	for start := (time.Time{}); r.flush.Await(r.ctx, time.Time{}) && wait.Sleep(r.ctx, rootCommitGap-time.Since(start)); {
 		if a, _ := r.orders(); a != followed {
@@ -115,6 +118,21 @@ func (r *rootHolder) keepCommitting(followed *wire.Assignment) error {
 		}
 	}
 	return context.Cause(r.ctx)
+}
+
+// countLinks is all that the root of a cancelled crawl does.
+func (r *rootHolder) countLinks(root *partition.Root, a *wire.Assignment) error {
+	account, meter := r.cfg.Resources.Memory.Open(a.Owner.GetTenant(), func() {}), r.cfg.Resources.Brake.Open(a.Owner.GetTenant())
+	defer account.Close()
+	defer meter.Close()
+	cfg := partition.Config{
+		Store: r.cfg.Health.Store, Pool: r.cfg.Frontiers, Memory: account, CPU: meter, Patterns: r.cfg.Resources.Patterns,
+		NewName: r.cfg.Shipper.Names.Name, Wake: func() {}, RequestCommit: func() {},
+	}
+	if err := r.loadWith(r.ctx, func() error { return root.CountLinks(r.ctx, cfg, a) }); err != nil {
+		return err
+	}
+	return r.commit(root, root.BeginCommit(time.Now()))
 }
 
 func (r *rootHolder) commit(root *partition.Root, pending *partition.PendingCommit) error {
