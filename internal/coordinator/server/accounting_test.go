@@ -136,3 +136,33 @@ func TestUsageHasWhatCrawlsHaveSavedAlsoOnceTheyAreDeleted(t *testing.T) {
 		library.want(422, "GET /v1/usage?"+query, "")
 	}
 }
+
+func TestUsageAndTrailOutlastTheirTenant(t *testing.T) {
+	cluster, operator := start(t)
+	library := operator.as(cluster.Tenant(t, "library"))
+	library.want(201, "POST /v1/collections", `{"name": "news"}`)
+	var table strings.Builder
+	for i := range 1500 { // more than one transaction takes
+		fmt.Fprintf(&table, "http://site.test/%d\n", i)
+	}
+	library.want(200, "PUT /v1/collections/news/sites?preview=true", "url\n"+table.String())
+	library.want(200, "PUT /v1/collections/news/sites", "url\n"+table.String())
+	body, _ := json.Marshal(localtest.Hasty(localtest.Seed("site.test", 3)))
+	crawl := library.submit(string(body))
+	progress := library.awaitFinished(crawl)
+	operator.want(204, "DELETE /v1/tenants/library?confirm=library", "")
+	localtest.Eventually(t, "its crawl is gone", func() bool {
+		a, err := operator.try("GET "+crawl, "")
+		return err == nil && a.StatusCode == 404
+	})
+	if pages, bytes := operator.used("pages"), operator.used("new_bytes"); pages != progress["saved"] || bytes != progress["bytes"] {
+		t.Errorf("the usage has %v pages and %v bytes, and the crawl had %v", pages, bytes, progress)
+	}
+	want := []string{
+		"operator POST /v1/tenants 201", "library POST /v1/collections 201", "library PUT /v1/collections/news/sites 200",
+		"library POST /v1/crawls 201", "operator DELETE /v1/tenants/library 204",
+	}
+	if got := operator.trail("&tenant=library"); !slices.Equal(got, want) {
+		t.Errorf("the trail is %q, want %q", got, want)
+	}
+}
