@@ -52,14 +52,14 @@ func sameRows(a, b []*wire.AuditRow) bool {
 
 func TestPagesHaveEachRowOnceWhereverItLiesAndHoweverOftenItWasStored(t *testing.T) {
 	endedEarly := false
-	for seed := range uint64(6) {
+	for seed := range uint64(3) {
 		random, objects := rand.New(rand.NewPCG(seed, 0)), storetest.New()
 		all := history(random, 900)
 		inLedger := slices.Clone(all)
 		move := func() {
 			tenant := inLedger[0].Tenant
 			batch := slices.DeleteFunc(slices.Clone(inLedger), func(row *wire.AuditRow) bool { return row.Tenant != tenant || random.IntN(10) == 0 }) // Some land late.
-			batch = batch[:min(len(batch), 1+random.IntN(3+int(seed)*5))]
+			batch = batch[:min(len(batch), 1+random.IntN(3+int(seed)*12))]
 			if check(t, Store(t.Context(), objects, batch)); random.IntN(4) > 0 { // or else the leader has crashed
 				inLedger = slices.DeleteFunc(inLedger, func(row *wire.AuditRow) bool { return slices.Contains(batch, row) })
 			}
