@@ -8,6 +8,7 @@ import (
 	"os"
 	"runtime"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/klippa-app/go-pdfium"
@@ -45,21 +46,23 @@ func init() {
 func serve() error {
 	// If Linux runs out of memory, it ends this process before the parent.
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0)
-	pool, err := webassembly.Init(webassembly.Config{
+	server := rpc.NewServer()
+	err := server.RegisterName("Engine", engine{sync.OnceValues(compile)})
+	if err == nil {
+		server.ServeConn(pipes{os.Stdin, os.Stdout})
+	}
+	return err
+}
+
+// compile takes seconds of CPU and hundreds of MiB, which a child that gets only pages need not spend.
+func compile() (pdfium.Pool, error) {
+	return webassembly.Init(webassembly.Config{
 		Context: experimental.WithCompilationWorkers(context.Background(), min(lanes, runtime.GOMAXPROCS(0))),
 		// An instance that is being killed may still count.
 		MaxTotal: 2 * lanes, FSConfig: wazero.NewFSConfig(), Stdout: io.Discard, Stderr: io.Discard,
 		RuntimeConfig: wazero.NewRuntimeConfig().WithCoreFeatures(api.CoreFeaturesV2 | experimental.CoreFeaturesExceptionHandling).
 			WithMemoryLimitPages(memoryBytes / wasmPageBytes).WithCloseOnContextDone(true),
 	})
-	server := rpc.NewServer()
-	if err == nil {
-		err = server.RegisterName("Engine", engine{pool})
-	}
-	if err == nil {
-		server.ServeConn(pipes{os.Stdin, os.Stdout})
-	}
-	return err
 }
 
 // A Request is what a Reader sends to its child. Package rpc needs it exported.
@@ -71,17 +74,25 @@ type Request struct {
 	TimeLimit   time.Duration // set by the Reader
 }
 
-type engine struct{ pool pdfium.Pool }
+type engine struct {
+	pool func() (pdfium.Pool, error)
+}
 
 // Read fails only for reasons that are not the PDF's.
-func (e engine) Read(request Request, doc *Document) error {
+func (e engine) Read(request Request, doc *Document) (err error) {
+	var pool pdfium.Pool
+	if !request.IsPage { // This comes before the clock starts, so that no tenant pays for it.
+		if pool, err = e.pool(); err != nil {
+			return err
+		}
+	}
 	spent := takeThread()
 	defer func() { doc.CPU = spent() }()
 	if request.IsPage {
 		doc.Title, doc.Text = links.Text(request.Content, request.ContentType)
 		return nil
 	}
-	instance, err := e.pool.GetInstance(time.Minute)
+	instance, err := pool.GetInstance(time.Minute)
 	if err != nil {
 		return err
 	}

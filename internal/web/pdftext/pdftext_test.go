@@ -2,11 +2,14 @@ package pdftext
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/klippa-app/go-pdfium"
 )
 
 // pdfOf has no table of its objects, which PDFium then makes. The forms are objects 10, 11, ...
@@ -71,5 +74,13 @@ func TestAHostilePDFCostsOnlyItsOwnTenant(t *testing.T) {
 	first.process.Process.Kill()
 	if _, err := r.Read(t.Context(), "library", Request{Content: good}); err == nil || r.child != nil {
 		t.Errorf("the child's death gives %v, and must not pass for an empty PDF", err)
+	}
+}
+
+func TestAPageIsReadWithoutCompilingPDFium(t *testing.T) {
+	e := engine{func() (pdfium.Pool, error) { return nil, errors.New("PDFium was asked for") }}
+	var doc Document
+	if err := e.Read(Request{Content: []byte("<title>One</title>two"), IsPage: true, ContentType: "text/html"}, &doc); err != nil || doc.Title != "One" {
+		t.Errorf("it read %+v: %v", doc, err)
 	}
 }
