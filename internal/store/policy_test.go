@@ -14,7 +14,7 @@ func TestTheGuidesPolicyDeniesWorkersTheLedgerWhereverItAllowsThemObjects(t *tes
 	}
 	const root = "arn:aws:s3:::BUCKET/PREFIX/"
 	got := regexp.MustCompile(`arn:aws:s3:::BUCKET/[^"]*`).FindAllString(string(guide), -1)
-	if want := root + "* " + root + LedgerPrefix + "* " + root + "ended/* " + root + "catalog/*"; strings.Join(got, " ") != want {
+	if want := root + "* " + root + LedgerPrefix + "* " + root + "ended/* " + root + "catalog/* " + root + "audit/*"; strings.Join(got, " ") != want {
 		t.Errorf("the policy names %v", got)
 	}
 }
