@@ -79,5 +79,5 @@ function editSignIn(url, tenant, signIn, changed) {
 
 function endSignIn(url, changed) {
   dialog({ title: "End single sign-on?", verb: "End it", danger: true, submit: () => order("DELETE", url).then(changed) },
-    h("p", {}, "Everyone who has signed in at your provider is signed out. Other tokens stay."));
+    h("p", {}, "Everyone who has signed in at your provider is signed out, and the tokens that they have made end. Other tokens stay."));
 }

@@ -33,6 +33,7 @@ func (s *Service) createToken(ctx context.Context, caller httpapi.Caller, in *cr
 	token := &wire.TokenRecord{
 		Tenant: caller.Tenant, Name: in.Body.Name, Role: string(in.Body.Role),
 		Created: time.Now().UnixNano(), CreatedBy: caller.Name, ExpiresUnixMs: caller.Token.GetExpiresUnixMs(),
+		BySignIn: caller.Token.GetBySignIn(), // or an admin could outlast the provider that has made them one
 	}
 	switch at, latest := in.Body.ExpiresAt, httpapi.ExpiryOf(caller.Token); {
 	case strings.TrimSpace(token.Name) == "":

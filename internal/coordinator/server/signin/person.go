@@ -1,7 +1,8 @@
 package signin
 
 import (
-	"cmp"
+	"crypto/sha256"
+	"fmt"
 	"slices"
 	"strings"
 	"unicode"
@@ -23,12 +24,18 @@ func (p person) text(claim string) string {
 	return strings.TrimSpace(string(runes[:min(len(runes), maxNameRunes)]))
 }
 
-// name is for their token. It gives no rights, which only groups do.
+// name is for their token, and says whose sign-ins, seed lists and rows of the audit trail are whose.
+// People may choose their own user names, and two may have the same. So a user name gets a digest of the subject.
 func (p person) name() string {
 	if verified := p["email_verified"]; p.text("email") != "" && verified != false && verified != "false" {
 		return p.text("email")
 	}
-	return cmp.Or(p.text("preferred_username"), p.text("sub"))
+	if chosen := p.text("preferred_username"); chosen != "" {
+		digest := sha256.Sum256(fmt.Append(nil, p["sub"]))
+		mark := fmt.Sprintf(" #%x", digest[:4])
+		return fmt.Sprintf("%.*s%s", maxNameRunes-len(mark), chosen, mark)
+	}
+	return p.text("sub")
 }
 
 // role returns the highest that one of their groups has.

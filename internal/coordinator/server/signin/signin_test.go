@@ -245,7 +245,7 @@ func TestClaimsMayComeFromUserInfoButOnlyOfTheSamePerson(t *testing.T) {
 	c.refuses(describe(`{"sub": "8", "groups": ["heads"]}`), "does not describe")
 	c.refuses(describe(`{"sub": "7", "groups": ["heads"], "more": "`+strings.Repeat("x", 1<<20)+`"}`), "does not describe")
 	token := must(c.as("").FinishSignIn(t.Context(), describe(`{"sub": "7", "groups": "staff", "email": "head@example.org", "email_verified": false, "preferred_username": "a\u001bda\n"}`)))
-	if token.Name != "ada" || token.Role != api.Curator {
+	if token.Name != "ada #7902699b" || token.Role != api.Curator {
 		t.Errorf("the token is %+v", token)
 	}
 }
@@ -302,6 +302,44 @@ func TestAChangeOfTheProviderEndsItsSignInsAndNoOtherToken(t *testing.T) {
 	}
 	_, err = c.as("").BeginSignIn(t.Context(), "library")
 	c.wantStatus(err, http.StatusNotFound)
+}
+
+func TestTheTokensThatASignInHasMadeEndWithTheProvider(t *testing.T) {
+	c := start(t)
+	makeWith := func(maker api.Token) api.Token {
+		return must(c.as(maker.Token).CreateToken(t.Context(), api.TokenRequest{Name: "script", Role: api.Admin}))
+	}
+	expires := time.Now().Add(time.Hour)
+	byGuest := makeWith(must(c.admin.CreateToken(t.Context(), api.TokenRequest{Name: "guest", Role: api.Admin, ExpiresAt: &expires})))
+	child := makeWith(c.signIn("ada", "heads"))
+	grandchild := makeWith(child)
+	must(c.admin.SetSignIn(t.Context(), "library", c.library.Request()))
+	if c.opens(child) || c.opens(grandchild) {
+		t.Error("a token has outlasted a change of the provider")
+	}
+	child = makeWith(c.signIn("ada", "heads"))
+	if err := c.admin.DeleteSignIn(t.Context(), "library"); err != nil || c.opens(child) || !c.opens(byGuest) {
+		t.Errorf("only the guest's token should be left: %v", err)
+	}
+}
+
+func TestAUserNameGivesNobodyTheNameOfAnother(t *testing.T) {
+	c := start(t)
+	signInAs := func(subject, userName string) string {
+		answer, claims := c.staged()
+		claims["sub"], claims["email_verified"], claims["preferred_username"] = subject, false, userName
+		c.issue(must(c.library.Keypair.SignJWT(claims)))
+		return must(c.as("").FinishSignIn(t.Context(), answer)).Name
+	}
+	taken := map[string]bool{c.signIn("ada", "heads").Name: true, "operator": true, "library": true}
+	long := strings.Repeat("é", 200)
+	for i, userName := range []string{"ada@example.org", "operator", "library", "bob", "bob", long, long} {
+		name := signInAs(fmt.Sprint(i), userName)
+		if taken[name] || len([]rune(name)) > 100 || name != signInAs(fmt.Sprint(i), userName) || name == signInAs("copies", name) {
+			t.Errorf("%.20s has the name %q, which should be theirs alone, and the same each time", userName, name)
+		}
+		taken[name] = true
+	}
 }
 
 func TestWhoeverHadATenantsTokenCannotStayInByAProvider(t *testing.T) {
