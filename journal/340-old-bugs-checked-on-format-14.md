@@ -20,7 +20,9 @@ The program was 09a7612d. All ran on three cores, at first 15 scripts at a time.
 | `known/restart_without_store.py`, `store/empty_store.py` | The control expects a 2xx for a change while the store is away | not tried |
 
 ## Not judged
-`isolation/first_worker_takes_all.py`, `gate/dead_rests.py` and `store/wasapi_cost.py` could not finish their set-up in time. We stopped `known/one_tenant.py` and `gate/shares.py`, which judge rates. All five need idle cores.
+`isolation/first_worker_takes_all.py`, `gate/dead_rests.py` and `store/wasapi_cost.py` could not finish their set-up in time. We stopped `known/one_tenant.py` and `gate/shares.py`, which judge rates. All five were short of CPU.
+
+`gate/dead_rests.py` also gave no verdict alone on the three cores. It wants 25 crawls of 30,000 seeds within 110 s, and got 23, with the worker within its memory. 76ead242 was right, with 28 crawls made and deleted in 121 s. That was one run each, and we did not look for the cause.
 
 ## Right only when repeated
 Four scripts reported their bug on the crowded cores, and were right with more room. All four judge a time or a rate.
