@@ -130,7 +130,11 @@ func (e *engine) publishNames() {
 			hosts += c.address + " " + c.host + "\n"
 		}
 	}
-	check(e.T, os.WriteFile(filepath.Join(e.dir, "hosts"), []byte(hosts), 0o644))
+	// The file is mounted, so it cannot be replaced. Nor may it be emptied first: a worker that finds no coordinator in it exits.
+	file, err := os.OpenFile(filepath.Join(e.dir, "hosts"), os.O_CREATE|os.O_WRONLY, 0o644)
+	check(e.T, err)
+	_, err = file.WriteString(hosts)
+	check(e.T, cmp.Or(err, file.Truncate(int64(len(hosts))), file.Close()))
 }
 
 // start gives a container a new address, and its name only after it has started.
