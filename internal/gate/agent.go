@@ -87,8 +87,10 @@ func (a *Agent) Request(now time.Time, leaderEpoch int64) *wire.GateRequest {
 		return sections[t]
 	}
 	for _, e := range a.inFlight {
-		section := sectionOf(e.table)
-		section.Reports = append(section.Reports, e.report(at))
+		if e.isNews() {
+			section := sectionOf(e.table)
+			section.Reports = append(section.Reports, e.report(at))
+		}
 		if e.untold {
 			e.untold = false
 			a.untold--

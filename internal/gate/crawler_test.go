@@ -157,6 +157,7 @@ func (s *sim) hold(c *simCrawl, w *worker) {
 	h := &holding{sim: s, crawl: c, worker: w, onTurns: map[string]int{}, embedsOnTurns: map[string]int{}, crawlDelay: map[string]time.Duration{}}
 	h.table = w.agent.Open(c.name, c.token, c.Policy, func() { s.set(&h.alarm, 0, h.pump) })
 	h.table.SetOwner(c.owner)
+	h.table.AllowScouts()
 	if s.quickStarts && c.token == 1 {
 		h.table.Start(func(host string) {
 			s.after(s.between(0, 20*ms), func() { h.table.LookedUp(h.time(), host, s.sites[host].address) })
@@ -271,6 +272,10 @@ func (h *holding) prepare(v *visit) bool {
 				h.end(v)
 			}
 		})
+		return false
+	}
+	if v.turn.Scout {
+		h.end(v)
 		return false
 	}
 	if h.crawl.embedder == "" {

@@ -48,6 +48,8 @@ type entry struct {
 
 	exclusive  bool
 	lookingUp  bool // it asks for nothing until it has its address: see Table.Start
+	unscouted  bool // see scouts
+	told       bool // a gate may have heard of it
 	located    bool // the gate counts the host at its address
 	idle       bool // it has neither URLs nor turns
 	gone       bool // the gate is to forget it, and then its table, unless that has a long rest to keep
@@ -116,7 +118,7 @@ func (e *entry) warm(at instant) bool { return max(e.ends.latest(), e.lookedUpAt
 
 // want is how many more tickets the entry could use.
 func (e *entry) want() int {
-	if e.away() || e.lookingUp {
+	if e.away() || e.lookingUp || e.scouts() {
 		return 0
 	}
 	return max(min(e.nextURLs(), e.connections()-len(e.turns))-len(e.tickets()), 0)
@@ -165,6 +167,10 @@ func (e *entry) enqueue(at instant) {
 	case e.away() && len(e.tickets()) == 0: // also while its address is not counted, since only a ticket may tell it of that
 		q, key = &t.ticketed, max(e.shared.awayUntil, e.pacedUntil())
 	case e.address != "" && !e.located:
+	case e.scouts():
+		if len(e.turns) == 0 {
+			key = max(e.free(), e.since)
+		}
 	case e.exclusive:
 		key = max(e.free(), e.lane.free(e.limits(), e.ends, len(e.turns)), e.notBefore, e.since)
 		if e.warm(max(key, at)) {
@@ -210,6 +216,7 @@ func (e *entry) expire(at instant) instant {
 
 // report returns the claim's whole state, for the gate.
 func (e *entry) report(at instant) *wire.GateReport {
+	e.told = true
 	e.toldWant, e.toldEmbeds, e.toldSites = uint16(e.want()), e.wantsEmbeds(), uint16(e.sites())
 	if e.gone {
 		return e.addNews(&wire.GateReport{Host: e.host, Gone: true})
@@ -256,7 +263,7 @@ func (e *entry) obey(at instant, o *wire.GateOrder) {
 	}
 	e.hearNews(o)
 	e.hearProvisional(o)
-	e.exclusive = o.Lent
+	e.exclusive, e.unscouted = o.Lent, false
 	if e.exclusive {
 		e.shared, e.notBefore, e.lane = nil, at+time.Duration(o.Wait), decodeLane(o.Lane)
 	} else if e.shared == nil {

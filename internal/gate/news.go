@@ -44,7 +44,7 @@ func (e *entry) addNews(r *wire.GateReport) *wire.GateReport {
 // the gate has counted it there.
 func (t *Table) Located(now time.Time, host, address string) {
 	t.edit(now, host, func(e *entry, at instant) {
-		if e.address == "" {
+		if t.hasLocated = true; e.address == "" {
 			e.address, e.lookedUpAt = address, at
 			e.exclusive = false // So the gate need not recall the grant if the address is crowded.
 			e.stop()

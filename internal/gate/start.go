@@ -19,7 +19,7 @@ func (t *Table) LookedUp(now time.Time, host, address string) {
 	defer t.agent.mu.Unlock()
 	if e := t.entries[host]; e != nil && e.lookingUp {
 		if e.lookingUp = false; e.address == "" && address != "" {
-			e.address, e.lookedUpAt = address, at
+			e.address, e.lookedUpAt, t.hasLocated = address, at, true
 		}
 		e.settle(at)
 	}

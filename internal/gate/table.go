@@ -49,6 +49,8 @@ type Table struct {
 
 	ignoresRobots bool
 	pooled        bool // see Pool
+	allowsScouts  bool // see AllowScouts
+	hasLocated    bool // some host has had an address
 
 	entries        map[string]*entry
 	paces          map[string]*pace               // of the hosts that have refused or forbidden requests
@@ -323,7 +325,7 @@ func (t *Table) entry(host string) *entry {
 	e := t.entries[host]
 	if e == nil {
 		// The name may be part of a URL, which should not be kept alive.
-		e = &entry{table: t, host: strings.Clone(host), cap: unlimited(), pace: t.paces[host]}
+		e = &entry{table: t, host: strings.Clone(host), cap: unlimited(), pace: t.paces[host], unscouted: t.needsScout()}
 		e.place.owner, e.timer.owner = e, e
 		t.entries[e.host] = e
 		e.lookUpFirst()

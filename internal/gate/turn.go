@@ -38,6 +38,8 @@ type Turn struct {
 	// Locate says that the host's address must be looked up first. Unless that is exempt from
 	// bounds, the turn must make no request, and pass the address to [Table.Located].
 	Locate bool
+	// Scout says that the gate has not given this turn. So it is only for Locate, and must make no request even if the host is exempt.
+	Scout bool
 	// Provisional says that the turn may have to be cut at very short notice, so it must not be lent to another worker.
 	Provisional bool
 	// Cut, once [Table.Recalled] has returned the turn, says that its open request must be cut short too.
@@ -96,17 +98,19 @@ func (e *entry) away() bool { return e.shared != nil && e.shared.away }
 // been away, and must ask for a ticket first.
 func (e *entry) begin(at instant) *Turn {
 	defer e.settle(at)
-	if !e.exclusive && len(e.tickets()) == 0 {
+	if !e.exclusive && len(e.tickets()) == 0 && !e.scouts() {
 		e.shared.away = false
 		return nil
 	}
 	l := e.limits()
 	turn := &Turn{
-		Host: e.host, Delay: l.delay, EmbedDelay: l.embedDelay, EmbedsOnly: e.embedsOnly(), Locate: !e.located, Provisional: e.lapsesAt != 0,
+		Host: e.host, Delay: l.delay, EmbedDelay: l.embedDelay, EmbedsOnly: e.embedsOnly(), Locate: !e.located, Scout: e.scouts(), Provisional: e.lapsesAt != 0,
 		entry: e, took: unknown, hadPage: true, rest: e.nextRest(l), begin: at, overdue: never, safeUntil: at + shortestStay,
 	}
 	length := exclusiveTurn
-	if s := e.shared; !e.exclusive {
+	if s := e.shared; turn.Scout {
+		length = 0
+	} else if !e.exclusive {
 		length, turn.ticket, s.tickets = e.sharedTurn(turn.rest), s.tickets[0], s.tickets[1:]
 		if s.held = turn.ticket.held > 0; s.held && turn.rest < turn.ticket.held { // Its next request needs another connection.
 			length = 0
@@ -200,7 +204,7 @@ func (e *entry) end(at instant, turn *Turn, ended instant) {
 	if e.shared != nil && turn.overdue != never {
 		e.charge(at, turn, last)
 	}
-	if !e.exclusive {
+	if e.unscouted = false; !e.exclusive && e.told {
 		e.table.agent.postTurn(e)
 	}
 	e.settle(at)

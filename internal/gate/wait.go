@@ -38,13 +38,20 @@ func (t *Table) SiblingHosts() (hosts int) {
 	return hosts
 }
 
-// Leave is for a host that the crawl will not want for a while, and whose Wait.RetryAt it will pass to RetryAfter if it
+// Leave is for a host that the crawl will not want for a while, so an unused claim does not linger. The crawl will pass Wait.RetryAt to RetryAfter if it
 // comes back sooner. The gate keeps that too. So once there are very many the table does not, or the tenant would reach maxIdle.
 func (t *Table) Leave(now time.Time, host string) {
 	at := t.agent.lock(now)
 	defer t.agent.mu.Unlock()
-	if e := t.entries[host]; e != nil && e.ownRetryAt > at && *t.idle >= maxIdle/4 && e.posted == unposted {
-		e.ownRetryAt = at
-		e.settle(at)
+	e := t.entries[host]
+	if e == nil {
+		return
 	}
+	if e.ownRetryAt > at && *t.idle >= maxIdle/4 && e.posted == unposted {
+		e.ownRetryAt = at
+	}
+	if e.idle && e.requests == 0 { // Otherwise the gate may have yet to hear how the host has answered.
+		e.since = min(e.since, at-linger)
+	}
+	e.settle(at)
 }

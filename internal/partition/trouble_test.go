@@ -136,7 +136,7 @@ func (w *troubledWeb) proceed(v *runningVisit) bool {
 	if w.addressOf != nil {
 		address = w.addressOf(v.Tasks[0].Url)
 	}
-	if v.Locate && address != "" {
+	if v.Locate && address != "" || v.Scout {
 		w.p.EndVisit(w.now, &wire.VisitEnd{Visit: v.Id, Address: address})
 		return true
 	}

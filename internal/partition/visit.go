@@ -52,7 +52,7 @@ func (p *lender) newVisit(now time.Time, l *loan, turn *gate.Turn, h *host) (*vi
 	l.visits[v.id], p.queue.turns[turn] = v, v
 	p.exclusions.steps = stepsPerVisit
 	p.budget.visitBegan(now, v)
-	return v, &wire.Visit{Id: v.id, DelayNs: int64(turn.Delay), EmbedDelayNs: int64(turn.EmbedDelay), Locate: turn.Locate, Cookies: p.jars.cookiesAt(h)}
+	return v, &wire.Visit{Id: v.id, DelayNs: int64(turn.Delay), EmbedDelayNs: int64(turn.EmbedDelay), Locate: turn.Locate, Scout: turn.Scout, Cookies: p.jars.cookiesAt(h)}
 }
 
 func (p *lender) startVisit(now time.Time, l *loan, turn *gate.Turn, tasks []*task) *wire.Visit {

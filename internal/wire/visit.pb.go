@@ -265,6 +265,7 @@ type Visit struct {
 	DelayNs       int64                  `protobuf:"varint,3,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"`                  // between its pages, and the longest rest
 	EmbedDelayNs  int64                  `protobuf:"varint,6,opt,name=embed_delay_ns,json=embedDelayNs,proto3" json:"embed_delay_ns,omitempty"` // the shortest rest
 	Locate        bool                   `protobuf:"varint,4,opt,name=locate,proto3" json:"locate,omitempty"`                                   // if the host's address is subject to a bound, only look it up
+	Scout         bool                   `protobuf:"varint,371,opt,name=scout,proto3" json:"scout,omitempty"`                                   // only look it up in any case, since the gate has allowed no request
 	Cookies       []*Cookie              `protobuf:"bytes,50,rep,name=cookies,proto3" json:"cookies,omitempty"`                                 // of the host's site, if the crawl shares all its cookies
 	ByteRoom      int64                  `protobuf:"varint,51,opt,name=byte_room,json=byteRoom,proto3" json:"byte_room,omitempty"`              // its part of what max_bytes has left; zero if that does not bind it
 	unknownFields protoimpl.UnknownFields
@@ -332,6 +333,13 @@ func (x *Visit) GetEmbedDelayNs() int64 {
 func (x *Visit) GetLocate() bool {
 	if x != nil {
 		return x.Locate
+	}
+	return false
+}
+
+func (x *Visit) GetScout() bool {
+	if x != nil {
+		return x.Scout
 	}
 	return false
 }
@@ -1802,13 +1810,14 @@ var File_visit_proto protoreflect.FileDescriptor
 const file_visit_proto_rawDesc = "" +
 	"\n" +
 	"\vvisit.proto\x12\tfairshare\x1a\n" +
-	"head.proto\"\xe7\x01\n" +
+	"head.proto\"\xfe\x01\n" +
 	"\x05Visit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12%\n" +
 	"\x05tasks\x18\x02 \x03(\v2\x0f.fairshare.TaskR\x05tasks\x12\x19\n" +
 	"\bdelay_ns\x18\x03 \x01(\x03R\adelayNs\x12$\n" +
 	"\x0eembed_delay_ns\x18\x06 \x01(\x03R\fembedDelayNs\x12\x16\n" +
-	"\x06locate\x18\x04 \x01(\bR\x06locate\x12+\n" +
+	"\x06locate\x18\x04 \x01(\bR\x06locate\x12\x15\n" +
+	"\x05scout\x18\xf3\x02 \x01(\bR\x05scout\x12+\n" +
 	"\acookies\x182 \x03(\v2\x11.fairshare.CookieR\acookies\x12\x1b\n" +
 	"\tbyte_room\x183 \x01(\x03R\bbyteRoomJ\x04\b\x05\x10\x06\"\xab\x04\n" +
 	"\x04Task\x12\x0e\n" +

@@ -77,6 +77,8 @@ type Request struct {
 	MaxBodyBytes int64         // zero means no limit
 	Disk         Meter         // nil means no limit
 	Locate       bool          // if DNS decides where the request would go, send nothing and return Located
+	// Withhold, with Locate, sends nothing to other hosts either, and returns ErrWithheld for those.
+	Withhold bool
 	// NewConnection is for a request that must not fail with ErrDropped.
 	NewConnection bool
 	// Alone gives the request a connection of its own, which no other request has used or will use.
@@ -186,6 +188,9 @@ func (c *Client) exchange(ctx context.Context, req Request, to line, x *Exchange
 		if err := c.dialer.locate(ctx, to.origin, reader.deadline()); err != nil {
 			return err
 		}
+	}
+	if req.Withhold {
+		return ErrWithheld
 	}
 	anew := req.NewConnection || req.Alone || req.Script.Get(crawl.Method) != "" // A POST cannot be sent again, so its answer must not be in doubt.
 	if s := req.Series; s != nil && s.conn != nil {
