@@ -11,7 +11,7 @@ func scoutingRig() (*rig, *Table) {
 	r := newRig()
 	table := r.open("c", Policy{1, 2, second})
 	table.AllowScouts()
-	for i := range smallTable {
+	for i := range smallTable + 1 {
 		table.RetryAfter(r.now, fmt.Sprint("resting", i), r.now.Add(time.Hour))
 	}
 	table.Located(r.now, "resting0", "192.0.2.9")

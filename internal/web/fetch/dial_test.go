@@ -169,3 +169,13 @@ func TestDeadNamesNeitherDelayNorEvictLiveOnes(t *testing.T) {
 		}
 	})
 }
+
+func TestAWithheldRequestDialsNotEvenAHostThatNeedsNoLookup(t *testing.T) {
+	client := newClient(t, Config{Dial: func(_ context.Context, _, address string) (net.Conn, error) {
+		t.Errorf("dialled %s", address)
+		return nil, errors.New("no answer")
+	}})
+	if _, err := client.Do(t.Context(), Request{URL: "http://site.test/", Locate: true, Withhold: true}); !errors.Is(err, ErrWithheld) {
+		t.Errorf("got %v", err)
+	}
+}
