@@ -124,7 +124,7 @@ func (g *Gate) hearAddress(c *claim, r *wire.GateReport) {
 			g.addresses[a.name] = a
 		}
 		a.overstays += h.overstays
-		h.location = &location{address: a, grantKind: laneKinds}
+		h.location, h.room.location = &h.room.location, location{address: a, grantKind: laneKinds, parts: h.room.parts[:0]}
 		g.countTo(h, c.tenant())
 		h.inLine.owner, h.inWidest.owner = h, h
 		h.stop = h.stop || !r.AddressCounted // The tickets that are out did not pass the address.

@@ -81,8 +81,7 @@ func (g *Gate) newClaim(t *remoteTable, l limits, r *wire.GateReport) *claim {
 	c.place.owner, c.charged = c, r.Used > 0
 	h.join(g.now, &c.flow, c, t.owner)
 	t.claims[c.name] = c
-	c.group = cmp.Or(g.groups[groupKey{t.crawl, h}], &group{})
-	c.group.claims, g.groups[groupKey{t.crawl, h}] = append(c.group.claims, c), c.group
+	h.groups.add(c)
 	h.claims++
 	h.claimant = h.claimant.and(t.session.taker())
 	h.ongoing = h.ongoing || t.session.unheard && (r.Capped || len(r.Ends) > 0)
@@ -180,9 +179,7 @@ func (g *Gate) release(c *claim) {
 	c.clear()
 	delete(c.table.claims, c.name)
 	c.released = true
-	if c.group.claims = without(c.group.claims, c); len(c.group.claims) == 0 {
-		delete(g.groups, groupKey{c.table.crawl, h})
-	}
+	h.groups.remove(c)
 	g.changed(c)
 	h.pooled = without(h.pooled, c)
 	g.resizePool(c)
@@ -248,9 +245,32 @@ func (g *Gate) awaitsBackup(c *claim) bool {
 // A group is one crawl's claims on one host. The crawl has several around a hand-over, from several of its parts, or if it spells the host in two ways.
 type group struct{ claims []*claim }
 
-type groupKey struct {
-	crawl string
-	host  *host
+// groups are those of one host. Most hosts only ever have one, which then needs no map.
+type groups struct {
+	first  group
+	others map[string]*group // by crawl
+}
+
+func (s *groups) add(c *claim) {
+	switch crawl := c.table.crawl; {
+	case s.others[crawl] != nil:
+		c.group = s.others[crawl]
+	case len(s.first.claims) == 0 || s.first.claims[0].table.crawl == crawl:
+		c.group = &s.first
+	case s.others == nil:
+		c.group = &group{}
+		s.others = map[string]*group{crawl: c.group}
+	default:
+		c.group = &group{}
+		s.others[crawl] = c.group
+	}
+	c.group.claims = append(c.group.claims, c)
+}
+
+func (s *groups) remove(c *claim) {
+	if c.group.claims = without(c.group.claims, c); len(c.group.claims) == 0 {
+		delete(s.others, c.table.crawl)
+	}
 }
 
 // siblings yields the others of c's group.

@@ -32,7 +32,6 @@ type Gate struct {
 	sessions    map[string]*session
 	crawls      map[string][]*remoteTable // a crawl has more than one around a hand-over
 	losses      map[string]loss           // by crawl
-	groups      map[groupKey]*group
 	hosts       map[string]*host
 	addresses   map[string]*address
 	widths      map[string]*width // of hosts and of addresses
@@ -121,7 +120,7 @@ func New(now time.Time, epoch int64, leases []string, lastLeave time.Time) *Gate
 		FrozenUntil: func(string) time.Time { return time.Time{} },
 		epoch:       epoch, inventory: newInventory(), unheard: map[taker]int{},
 		sessions: map[string]*session{}, crawls: map[string][]*remoteTable{}, losses: map[string]loss{},
-		groups: map[groupKey]*group{}, hosts: map[string]*host{}, addresses: map[string]*address{}, widths: map[string]*width{},
+		hosts: map[string]*host{}, addresses: map[string]*address{}, widths: map[string]*width{},
 		policies: map[string]HostPolicy{}, notes: map[string]*wire.HostNote{}, unsavedWidths: map[*width]struct{}{},
 		refusals: map[string]*refusals{}, refused: map[string]int{}, noted: map[string]int{}, ownWidths: map[string]*queue[width]{},
 	}

@@ -19,6 +19,7 @@ type host struct {
 	timer place[host]
 
 	claims    int
+	groups    groups
 	users     int          // claims that want it or may be using it
 	embedders int          // those of them that want turns for embeds
 	asks      asks         //  the limits of the users that are not parked
@@ -47,6 +48,8 @@ type host struct {
 	digest   uint32
 	claimant taker // includes the leases that claim it
 	listed   taker // in the inventory, so that it may be given to those
+
+	room room
 }
 
 // HostName is the name under which a host's politeness is counted. A final dot makes
@@ -61,6 +64,7 @@ func (g *Gate) host(name string) *host {
 		h = &host{name: name, digest: digest(name), width: g.widths[name]}
 		h.listed = g.inventory.lists(h.digest)
 		h.timer.owner = h
+		h.useRoom()
 		g.hosts[name] = h
 	}
 	return h

@@ -68,13 +68,11 @@ func (g *Gate) hostsNamed(name string) (hosts []*host) {
 
 func byName(a, b *host) int { return strings.Compare(a.name, b.name) }
 
-// claimsOn takes hosts in order. It walks all claims, so it is for rare events.
+// claimsOn returns them in the order of their arrival.
 func (g *Gate) claimsOn(hosts []*host) (claims []*claim) {
-	if len(hosts) == 0 {
-		return nil
-	}
-	for key, k := range g.groups {
-		if _, found := slices.BinarySearchFunc(hosts, key.host, byName); found {
+	for _, h := range hosts {
+		claims = append(claims, h.groups.first.claims...)
+		for _, k := range h.groups.others {
 			claims = append(claims, k.claims...)
 		}
 	}

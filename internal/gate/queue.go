@@ -1,7 +1,5 @@
 package gate
 
-import "github.com/harborlight/fairshare/internal/sys/heaps"
-
 // A place is where its owner stands in at most one queue. Owners embed their
 // places, so that queueing allocates nothing.
 type place[T any] struct {
@@ -11,19 +9,27 @@ type place[T any] struct {
 	index int
 }
 
-func (p *place[T]) Before(other *place[T]) bool { return p.key < other.key }
-func (p *place[T]) MovedTo(index int)           { p.index = index }
-
 // leave takes p out of its queue, if it is in one.
 func (p *place[T]) leave() {
-	if p.in != nil {
-		heaps.Remove(p.in, p.index)
-		p.in = nil
+	if p.in == nil {
+		return
+	}
+	q, end := *p.in, len(*p.in)-1
+	last := q[end]
+	q[end], *p.in, p.in = slot[T]{}, q[:end], nil
+	if p.index < end {
+		q[:end].fill(p.index, last)
 	}
 }
 
-// A queue orders places by key, smallest first.
-type queue[T any] []*place[T]
+// A queue orders places by key, smallest first. It is a binary heap that has its own copies of the keys, unlike those of
+// package heaps. A gate's hosts are far too many for the processor's cache, so to read a key from its owner costs a miss.
+type queue[T any] []slot[T]
+
+type slot[T any] struct {
+	key instant
+	*place[T]
+}
 
 // put moves p into q under key. If the key is never, it only takes p out.
 func (q *queue[T]) put(p *place[T], key instant) {
@@ -33,15 +39,36 @@ func (q *queue[T]) put(p *place[T], key instant) {
 	if p.in != q || key == never {
 		p.leave()
 	}
-	p.key = key
-	switch {
-	case p.in == q:
-		heaps.Fix(q, p.index)
-	case key != never:
-		p.in = q
-		heaps.Push(q, p)
+	if p.key = key; key == never {
+		return
 	}
+	if p.in == nil {
+		p.in, p.index, *q = q, len(*q), append(*q, slot[T]{})
+	}
+	q.fill(p.index, slot[T]{key, p})
 }
+
+// fill takes index i as empty, and moves that gap down or up to where s belongs.
+func (q queue[T]) fill(i int, s slot[T]) {
+	from := i
+	for child := 2*i + 1; child < len(q); child = 2*i + 1 {
+		if child+1 < len(q) && q[child+1].key < q[child].key {
+			child++
+		}
+		if q[child].key >= s.key {
+			break
+		}
+		q.set(i, q[child])
+		i = child
+	}
+	for i <= from && i > 0 && s.key < q[(i-1)/2].key {
+		q.set(i, q[(i-1)/2])
+		i = (i - 1) / 2
+	}
+	q.set(i, s)
+}
+
+func (q queue[T]) set(i int, s slot[T]) { q[i], s.index = s, i }
 
 // next is the smallest key, or never.
 func (q queue[T]) next() instant {
@@ -62,7 +89,7 @@ func (q queue[T]) search(i int, passes func(*T) bool, best *place[T]) *place[T] 
 	case i >= len(q) || best != nil && best.key <= q[i].key:
 		return best
 	case passes(q[i].owner):
-		return q[i]
+		return q[i].place
 	}
 	return q.search(2*i+2, passes, q.search(2*i+1, passes, best))
 }

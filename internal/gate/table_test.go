@@ -475,10 +475,10 @@ func TestAClaimMeetsOnlyItsCrawlsOtherClaimsOnTheSameHost(t *testing.T) {
 		table.Close(r.now)
 	}
 	r.sync()
-	if group := r.gate.groups[groupKey{"c", r.gate.hosts["host7"]}]; len(r.gate.crawls["c"]) != 1000 || len(group.claims) != 2 {
+	if group := r.gate.hosts["host7"].groups.first; len(r.gate.crawls["c"]) != 1000 || len(group.claims) != 2 {
 		t.Errorf("%d tables, and %d claims on one host", len(r.gate.crawls["c"]), len(group.claims))
 	}
-	if r.pass(2 * time.Hour); len(r.gate.groups) > 0 {
-		t.Errorf("%d are left", len(r.gate.groups))
+	if r.pass(2 * time.Hour); len(r.gate.hosts) > 0 {
+		t.Errorf("%d are left", len(r.gate.hosts))
 	}
 }
