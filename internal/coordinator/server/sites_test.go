@@ -186,6 +186,12 @@ func TestTheSchedulesOfSitesCanOnlyBePausedAndGoWithTheirCollection(t *testing.T
 	owner.want(200, "PATCH "+schedule, `{"paused": true}`)
 	owner.want(200, "GET "+own.sitePath(), "").has(t, `{"paused": true, "next_run_at": null}`)
 	owner.want(200, "PATCH "+own.sitePath(), `{"paused": false}`).has(t, fmt.Sprintf(`{"next_run_at": %q}`, own.json["next_run_at"]))
+	owner.want(200, "PATCH "+pages, `{"paused": true}`)
+	page := owner.siteAt("http://b.test/")
+	page.has(t, `{"paused": true, "next_run_at": null}`)
+	owner.want(409, "PATCH "+page.sitePath(), `{"paused": false}`)
+	owner.want(200, "PATCH "+pages, `{"paused": false}`)
+	owner.want(200, "PATCH "+page.sitePath(), `{"paused": false}`).has(t, `{"paused": false}`)
 
 	owner.want(204, "DELETE /v1/collections/news", "")
 	owner.want(201, "POST /v1/collections", `{"name": "news"}`)

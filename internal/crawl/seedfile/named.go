@@ -19,6 +19,8 @@ type Row struct {
 	Cells []string
 	// MayHaveOthers says that a later line of some cell looks like a row, as it does between two stray quotes.
 	MayHaveOthers bool
+	// IsOpen says that the text ends without ending this row's line.
+	IsOpen bool
 }
 
 // Trim takes white space and invisible marks off both ends, as is done to each cell.
@@ -45,7 +47,7 @@ func NamedRows(raw io.Reader, maxBytes int, tooLarge error, isKey func(name stri
 				yield(Row{}, &LineError{row.line, err})
 				return
 			}
-			next := Row{Line: row.line, Cells: make([]string, len(row.cells))}
+			next := Row{Line: row.line, Cells: make([]string, len(row.cells)), IsOpen: row.isOpen}
 			for i, cell := range row.cells {
 				_, later, _ := strings.Cut(cell, "\n")
 				next.Cells[i] = trim(cell)

@@ -159,6 +159,7 @@ type row struct {
 	cells []string // valid until the next row
 
 	isQuoted bool // its first cell, if it has more
+	isOpen   bool // no line end follows it
 }
 
 func cellAt(cells []string, column int) string {

@@ -44,7 +44,7 @@ func rowsOf(text io.Reader, separator rune) iter.Seq2[row, error] {
 			if !isSpeltBy(cells, written) {
 				err = errOpenQuote
 			}
-			if !yield(row{line: line, cells: cells, isQuoted: len(cells) > 1 && written[0] == '"'}, err) {
+			if !yield(row{line: line, cells: cells, isQuoted: len(cells) > 1 && written[0] == '"', isOpen: !bytes.HasSuffix(written, []byte("\n"))}, err) {
 				return
 			}
 		}

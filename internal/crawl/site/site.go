@@ -145,6 +145,8 @@ func (s *Site) Tidy() (err error) {
 		return &FieldError{"url", err}
 	} else if crawl.HasPassword(s.URL) {
 		return &FieldError{"url", errors.New("it has a password, which everyone who lists the sites would see; use a schedule for this site")}
+	} else if again, _, err := seedfile.SeedIn(seedfile.Trim(s.URL)); err != nil || again != s.URL { // No table could have it, not even an export.
+		return &FieldError{"url", cmp.Or(err, errors.New("it has a space or an invisible mark after its #; take that out, or write it with %"))}
 	}
 	if s.Every, err = ParseEvery(s.Every); err != nil {
 		return &FieldError{"every", err}
@@ -201,8 +203,13 @@ var elementNames = regexp.MustCompile(`[{,]"[a-z]+":`)
 // Words are what a user looks for among sites.
 type Words [][]byte
 
+// asEncoded spells a word as a record's metadata has it.
+var asEncoded = strings.NewReplacer(`"`, `\"`, `\`, `\\`)
+
 // WordsOf takes any letter case.
-func WordsOf(text string) Words { return bytes.Fields([]byte(strings.ToLower(text))) }
+func WordsOf(text string) Words {
+	return bytes.Fields([]byte(asEncoded.Replace(strings.ToLower(text))))
+}
 
 // AreIn reports whether each is in a record's URL, or in the texts of its metadata.
 func (words Words) AreIn(record *wire.SiteRecord) bool {

@@ -4,6 +4,7 @@ package site
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/csv"
 	"errors"
@@ -33,19 +34,41 @@ var errNoHeader = errors.New("no column is named URL or Seed URL; put a row with
 
 // A Table is a text that has a row for each site.
 type Table struct {
+	// Pay is called before each piece of the text is read, also where no row gives a site. Its error ends the reading.
+	Pay func() error
+
 	text    []byte
 	header  seedfile.Row
 	places  [][]int // of the cells of each of columns
 	width   int     // up to the last cell that has a name
+	unpaid  error   // of Pay
 	notes   []string
 	remarks map[string][]int // the lines of which something is to be said
 }
 
 // NewTable returns a Table that is yet to be read.
-func NewTable(text []byte) *Table { return &Table{text: text, remarks: map[string][]int{}} }
+func NewTable(text []byte) *Table {
+	return &Table{Pay: func() error { return nil }, text: text, remarks: map[string][]int{}}
+}
+
+// A paidText asks its table to pay before each read.
+type paidText struct {
+	table *Table
+	text  io.Reader
+}
+
+func (p paidText) Read(b []byte) (int, error) {
+	if p.table.unpaid == nil {
+		p.table.unpaid = p.table.Pay()
+	}
+	if p.table.unpaid != nil {
+		return 0, p.table.unpaid
+	}
+	return p.text.Read(b[:min(len(b), 4<<10)]) // Unpacked, that may be a thousand times as much.
+}
 
 func (t *Table) rows() iter.Seq2[seedfile.Row, error] {
-	return seedfile.NamedRows(bytes.NewReader(t.text), MaxTableBytes, ErrTableTooLarge, columns[0].isNamed)
+	return seedfile.NamedRows(paidText{t, bytes.NewReader(t.text)}, MaxTableBytes, ErrTableTooLarge, columns[0].isNamed)
 }
 
 // A Row is one site of a table.
@@ -55,7 +78,7 @@ type Row struct {
 }
 
 // Sites yields each site once, as Tidy leaves it. It lays each row over what known returns for its URL, so that what the table has no column for stays.
-// It ends at the first error, which is a *seedfile.LineError unless known has failed. It may be called once.
+// It ends at the first error, which is a *seedfile.LineError unless known or Pay has failed. It may be called once.
 func (t *Table) Sites(known func(url string) (Site, error)) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
 		type first struct {
@@ -67,7 +90,7 @@ func (t *Table) Sites(known func(url string) (Site, error)) iter.Seq2[Row, error
 			if bad, ok := errors.AsType[*seedfile.LineError](err); ok && bad.Err == seedfile.ErrNoHeader {
 				bad.Err = errNoHeader
 			}
-			if err != nil {
+			if err = cmp.Or(t.unpaid, err); err != nil {
 				yield(Row{}, err)
 				return
 			}
@@ -91,7 +114,7 @@ func (t *Table) Sites(known func(url string) (Site, error)) iter.Seq2[Row, error
 					yield(Row{}, err)
 					return
 				}
-				err = t.apply(row, &s)
+				err = cmp.Or(t.apply(row, &s), t.checkWhole(row))
 			}
 			if err != nil {
 				yield(Row{}, &seedfile.LineError{Line: row.Line, Err: err})
@@ -104,6 +127,15 @@ func (t *Table) Sites(known func(url string) (Site, error)) iter.Seq2[Row, error
 			yield(Row{}, &seedfile.LineError{Line: t.header.Line, Err: errors.New("no site follows the columns' names")})
 		}
 	}
+}
+
+// checkWhole refuses the last row of a file that was cut off. Its missing cells would count as empty, and so lift the site's limits and list it.
+// Some spreadsheets leave out the empty cells at the end of a row, but those end the line.
+func (t *Table) checkWhole(row seedfile.Row) error {
+	if row.IsOpen && len(row.Cells) < t.width {
+		return fmt.Errorf("the file seems cut off, since it ends after %d of this row's %d cells; if the row is whole, add a line break after it", len(row.Cells), t.width)
+	}
+	return nil
 }
 
 // urlOf returns "" for a row that has no site, such as the header.

@@ -260,3 +260,52 @@ func TestEachWordIsDueSoOftenAtTimesOfItsOwn(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileThatIsCutOffBeforeItsLastCellIsRefused(t *testing.T) {
+	const head, row = "url,scope,access,title\n", "http://a.test/news/,One Page,Private,A"
+	for n := 1; n <= strings.LastIndex(row, ","); n++ {
+		if sites, _, err := read(head + row[:n]); err == nil || !strings.HasPrefix(err.Error(), "line 2: ") {
+			t.Errorf("%s gives %+v, %v", row[:n], sites, err)
+		}
+	}
+	for _, whole := range []string{row, "a.test,page\n", "a.test,page\r", "a.test,page,,", "a.test\n# the end"} {
+		if _, _, err := read(head + whole); err != nil {
+			t.Errorf("%q: %v", whole, err)
+		}
+	}
+}
+
+func TestRowsThatGiveNoSiteArePaidForToo(t *testing.T) {
+	spent := errors.New("spent")
+	for _, row := range []string{"a.test,\n", "#,\n", ",\n"} {
+		table, paid := site.NewTable([]byte("url,type\na.test,\n"+strings.Repeat(row, 100_000))), 0
+		table.Pay = func() error {
+			if paid++; paid == 45 {
+				return spent
+			}
+			return nil
+		}
+		var last error
+		for _, last = range table.Sites(func(url string) (site.Site, error) { return site.New(url), nil }) {
+		}
+		if last != spent || paid != 45 {
+			t.Errorf("%q: %v after %d payments", row, last, paid)
+		}
+	}
+}
+
+func TestNoSiteHasAURLThatItsExportWouldNotGiveBack(t *testing.T) {
+	for _, url := range []string{"http://a.test/#/a\u200f", "http://a.test/#/a\u00a0b", "-a.test", "http://(test,a,)/"} {
+		if s := site.New(url); s.Tidy() == nil {
+			t.Errorf("%q is taken", url)
+		}
+	}
+}
+
+func TestWordsWithQuotesAndBackslashesAreFound(t *testing.T) {
+	s := site.New("http://a.test/")
+	s.Metadata["subject"] = `The "Gazette" A\B`
+	if !site.WordsOf(`the "gazette" a\b`).AreIn(s.Record("")) {
+		t.Error("a subject does not find its own site")
+	}
+}

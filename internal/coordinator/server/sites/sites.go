@@ -28,7 +28,7 @@ func describe(in *wire.CollectionRecord, s ledger.Site) (api.Site, error) {
 	own, err := site.Of(s.Record)
 	shown := api.Site{
 		ID: s.ID, URL: own.URL, Metadata: own.Metadata, Scope: own.Scope, Limits: own.Limits, Politeness: s.NextSpec(own.Spec()).Politeness,
-		Every: own.Every, Listed: own.Listed, Paused: own.Paused, Watch: watchOf(in, own), Schedule: httpapi.Optional(s.Schedule.ID),
+		Every: own.Every, Listed: own.Listed, Paused: own.Paused || s.Schedule.Record.GetPaused(), Watch: watchOf(in, own), Schedule: httpapi.Optional(s.Schedule.ID),
 
 		LastCrawl: httpapi.Optional(s.Last.GetCrawl()), State: crawl.State(s.Last.GetState()), FinishedAt: httpapi.OptionalTime(s.Last.GetFinished()),
 		Pages: s.Last.GetPages(), Bytes: s.Last.GetBytes(), Problems: []crawl.WarningCode{}, SharedCrawl: s.Last.GetShared(),
@@ -122,8 +122,11 @@ func (s *Service) plan(ctx context.Context, caller httpapi.Caller, in *wire.Coll
 			return e, err
 		}
 	}
-	stale := cmp.Or(httpapi.CheckMetadataWas(patch.MetadataWas, own.Metadata),
+	refusal := cmp.Or(httpapi.CheckMetadataWas(patch.MetadataWas, own.Metadata),
 		httpapi.CheckListWas("inclusions", patch.IncludeWas, own.Scope.Include), httpapi.CheckListWas("exclusions", patch.ExcludeWas, own.Scope.Exclude))
+	if patch.Paused != nil && !*patch.Paused && !own.Paused && old.Schedule.Record.GetPaused() {
+		refusal = fmt.Errorf("%w: the site is paused with all single pages of the schedule %s; resume that schedule", ledger.ErrConflict, old.Schedule.ID)
+	}
 	watch := cmp.Or(patch.Watch, new(watchOf(in, own)))
 	settings := api.CrawlRequest{Scope: patch.Scope, Limits: patch.Limits, Politeness: patch.Politeness, Metadata: patch.Metadata}
 	before, after := own.Spec(), own.Spec()
@@ -144,7 +147,7 @@ func (s *Service) plan(ctx context.Context, caller httpapi.Caller, in *wire.Coll
 	})
 	e = ledger.SiteEdit{Collection: in, By: caller.Name, Changes: []rules.SiteChange{{ID: old.ID, Old: old.Record, New: own.Record(in.Id), Shares: own.SharesRuns()}}}
 	e.First = func(state *rules.State, t *rules.Tx) error { // A repeated call gets none of these refusals.
-		if err := cmp.Or(stale, state.Sites.CheckBounds(in.Tenant, before, settings.ApplyTo)); err != nil || watched == nil {
+		if err := cmp.Or(refusal, state.Sites.CheckBounds(in.Tenant, before, settings.ApplyTo)); err != nil || watched == nil {
 			return err
 		}
 		return putWatch(state, t, in, watched)

@@ -176,6 +176,7 @@ func (p *importPlan) pay(ctx context.Context) error {
 
 func (p *importPlan) read(ctx context.Context, table *site.Table) error {
 	var old ledger.Site
+	table.Pay = func() error { return p.pay(ctx) }
 	known := func(url string) (_ site.Site, err error) {
 		if old, err = p.at(p.in, url); err != nil {
 			return site.New(url), p.pay(ctx)
