@@ -332,8 +332,9 @@ func (r *Reader) LaterRuns(ctx context.Context, seed *index.Entry) (ids []string
 }
 
 // Mended returns the capture by which a later run has made up for an embed that was saved with an error. Its page should be replayed with that.
-func (r *Reader) Mended(ctx context.Context, bad *Capture, filter Filter) (_ Capture, found bool, _ error) {
-	if !bad.IsEmbed() || !bad.IsError() && bad.Truncated == "" && bad.Worth() != index.Doubtful {
+// A record keeps only the first way to its URL, which may be a link. So embedded says that a page is known to embed it.
+func (r *Reader) Mended(ctx context.Context, bad *Capture, embedded bool, filter Filter) (_ Capture, found bool, _ error) {
+	if !embedded && !bad.IsEmbed() || !bad.IsError() && bad.Truncated == "" && bad.Worth() != index.Doubtful {
 		return Capture{}, false, nil
 	}
 	seen := 0

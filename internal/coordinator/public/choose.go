@@ -24,7 +24,7 @@ func (r *request) choose(ctx context.Context, wanted *index.Entry, at time.Time,
 	c, err := r.nearest(ctx, wanted, at, filter)
 	if err != nil || r.blocks.coversEntry(&c.Entry) {
 		return c, err
-	} else if mended, found, err := r.captures.Mended(ctx, c, filter); err != nil || found {
+	} else if mended, found, err := r.captures.Mended(ctx, c, r.wantsEmbed(), filter); err != nil || found {
 		return &mended, err
 	} else if !c.NeedsRetry() {
 		return r.behindNotice(ctx, c, filter)

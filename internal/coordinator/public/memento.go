@@ -150,6 +150,9 @@ func (r *request) serveTimeMap(l link) error {
 // wantsPage reports whether a browser is opening the URL for its user.
 func (r *request) wantsPage() bool { return strings.Contains(r.Header.Get("Accept"), "text/html") }
 
+// wantsEmbed reports whether a page that is being replayed asks for the URL.
+func (r *request) wantsEmbed() bool { return r.forViewer && !r.wantsPage() }
+
 // serveMemento answers 451 where the capture that the link means is blocked, and never shows another in its place.
 func (r *request) serveMemento(ctx context.Context, l link) error {
 	at, wanted := l.time(), index.Named(l.url)
@@ -177,7 +180,7 @@ func (r *request) serveMemento(ctx context.Context, l link) error {
 	if err == errNotArchived {
 		c, err = r.namesake(ctx, wanted, at)
 	}
-	if err == errNotArchived && r.forViewer && !r.wantsPage() && !r.blocks.covers(l.url, at) {
+	if err == errNotArchived && r.wantsEmbed() && !r.blocks.covers(l.url, at) {
 		c, err = r.standIn(ctx, wanted, at)
 	}
 	if err == errNotArchived {

@@ -106,3 +106,15 @@ func TestANumberIsNoSizeIfThePictureIsLargerThanThat(t *testing.T) {
 		viewer(200, asked).says(saved, 1)
 	}
 }
+
+func TestAPageGetsThePatchOfAPictureThatWasFirstMetAsALink(t *testing.T) {
+	l := open(t)
+	p := l.publish("art", api.AccessPublic)
+	l.imported("art", [5]string{"response", "http://a.test/big.png", "01-01", "404 Not Found", "missing"}, [5]string{"response", "http://a.test/big.png", "09-01", isPicture, "the patch"})
+	viewer := asViewer(t, p)
+	viewer(200, "/big.png", "Accept", "image/*").says("the patch", 1)
+	viewer(404, "/big.png", "Accept", "text/html").says("the patch", 0)
+	get(t, 404, p+"/20200101000000id_/http://a.test/big.png")
+	must(l.CreateBlock(t.Context(), api.BlockRequest{URL: "http://a.test/big.png", Match: "exact", From: new("202008")}))
+	viewer(451, "/big.png", "Accept", "image/*").says("the patch", 0)
+}
