@@ -64,7 +64,7 @@ type Site struct {
 	Problems    []crawl.WarningCode `json:"problems" nullable:"false" doc:"The codes of its warnings."`
 	SharedCrawl bool                `json:"shared_crawl" doc:"Other single pages were in it too, and count in these figures."`
 
-	LastGoodCrawl *string    `json:"last_good_crawl" doc:"The id of the latest crawl that has ended with a seed saved."`
+	LastGoodCrawl *string    `json:"last_good_crawl" doc:"The id of the latest crawl that has ended with a seed saved. In a shared crawl, that may be another page's."`
 	LastGoodAt    *time.Time `json:"last_good_at" doc:"When that ended."`
 }
 

@@ -180,3 +180,22 @@ func TestACuratorEditsSitesAndTheirTable(t *testing.T) {
 	b.focus("Export the table")
 	b.offersNo("Add a site", "Import a table", "Crawl now", "Edit", "Remove")
 }
+
+func TestAPageThatWasGoneHasNoLastCaptureAlthoughOthersOfItsRunWereSaved(t *testing.T) {
+	_, cluster := startBareSites(t)
+	ctx, operator := t.Context(), cluster.Operator
+	must(operator.CreateCollection(ctx, api.CollectionRequest{Name: "towns"}))
+	must(operator.ImportSites(ctx, "towns", api.SiteImportQuery{Others: "keep"}, []byte("url,scope,every\nhttp://a.test/a,page,0 3 29 2 *\nhttp://b.test/gone,page,0 3 29 2 *\n")))
+	first := func() api.Site { return must(operator.Sites(ctx, "towns", api.SiteQuery{Limit: 1})).Sites[0] }
+	var run api.Crawl
+	for range 2 { // The second has revisits.
+		run = must(operator.RunSchedule(ctx, *first().Schedule))
+		localtest.Eventually(t, "the run has finished", func() bool { s := first(); return s.LastGoodCrawl != nil && *s.LastGoodCrawl == run.ID })
+	}
+	b := browse(t, cluster.URL+"/#/collections/towns")
+	b.signIn(cluster.Token)
+	b.sees("2 sites")
+	localtest.Eventually(t, "only the first page has a date, which leads to the second run", func() bool {
+		return b.js(`[...document.querySelectorAll(".sites tbody tr")].map((row) => row.innerText.includes("None yet") ? "none" : row.cells[2].querySelector(":scope > a")?.hash).join()`) == "#/crawls/"+run.ID+",none"
+	})
+}

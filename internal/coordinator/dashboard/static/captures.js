@@ -109,6 +109,11 @@ async function lookUp(index, tenant, query) {
   });
 }
 
+// lastServed returns a collection's latest capture of a URL that is no error.
+export async function lastServed({ name, tenant }, url) {
+  return (await lookUp(path`/v1/collections/${name}/cdx?sort=reverse`, tenant, { url: withScheme(url), matchType: "exact", filter: "!~status:[45]", limit: 1 }))[0];
+}
+
 export const indexOfCrawl = (id) => path`/v1/crawls/${id}/cdx?originals=true&exact=true`;
 
 // findCard looks URLs up in the index of a crawl or of a collection. It returns an element, and a function that looks one up.

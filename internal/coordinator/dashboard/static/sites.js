@@ -1,7 +1,7 @@
 // A collection's sites: their list, and adding, changing, removing and crawling one.
 
 import { call, create, may, mayAddTo, order, path, poll } from "./api.js";
-import { replaysCollections, showFailure, viewLatest } from "./captures.js";
+import { lastServed, replaysCollections, showFailure, viewLatest } from "./captures.js";
 import { h, render } from "./dom.js";
 import { settingFields } from "./fields.js";
 import * as format from "./format.js";
@@ -26,6 +26,7 @@ export function sitesOf(collection, { me, tenant }, signal) {
   const finder = h("div", { hidden: true }, h("label", { for: search.id, class: "unseen" }, "Find a site"), search);
   const missingOf = missingCounts(draw, signal);
   const place = { url, tenant, name: collection.name, changed: () => refresh() };
+  const savedOf = savedPages(place, draw);
 
   function crawlNow(site) {
     alert.textContent = "";
@@ -43,9 +44,9 @@ export function sitesOf(collection, { me, tenant }, signal) {
     { label: "Crawls", cell: (site) => [
       everyInWords(site.every), site.paused && " (paused)", h("small", {}, scopeInWords(site.scope.kind)), site.next_run_at && h("small", {}, `next on ${format.day(site.next_run_at)}`),
     ] },
-    { label: "Last capture", cell: (site) => lastCapture(site, missingOf) },
+    { label: "Last capture", cell: (site) => lastCapture(site, savedOf(site), missingOf) },
     { label: "Actions", class: "tools", cell: (site) => [
-      site.last_good_at && replaysCollections(me) && rowAction("View site", titleOf(site), () => viewLatest(me, collection, site.url).catch(showFailure)),
+      savedOf(site) && replaysCollections(me) && rowAction("View site", titleOf(site), () => viewLatest(me, collection, site.url).catch(showFailure)),
       mayAddTo(collection, me) && [
         rowAction("Crawl now", titleOf(site), () => crawlNow(site)),
         rowAction("Edit", titleOf(site), () => editSite(site, me, place).catch(showFailure)),
@@ -85,16 +86,39 @@ export function sitesOf(collection, { me, tenant }, signal) {
   }];
 }
 
-// lastCapture has the date of the last good crawl, and what there is to say about the latest.
-function lastCapture({ last_crawl, last_good_crawl, last_good_at, last_run, state, pages, problems, shared_crawl }, missingOf) {
+// A crawl may reach its collection's index a moment after it has ended.
+const lookAgainMs = 15_000;
+
+// savedPages returns a function that gives the crawl and the time of a site's last capture: null if it has none, and undefined until that is known.
+// A run that single pages share is good if it has saved any of them. So unless it has finished without a warning, the archive is asked.
+function savedPages(place, arrived) {
+  const known = new Map();
+  return ({ url, scope, last_crawl, last_good_crawl, last_good_at, state, problems, shared_crawl }) => {
+    if (!last_good_at) return null;
+    const isSure = last_crawl === last_good_crawl ? !shared_crawl || (state === "finished" && problems.length === 0) : scope.kind !== "page";
+    if (isSure) return { crawl: last_good_crawl, at: last_good_at };
+    const entry = known.get(url) ?? known.set(url, { asked: -Infinity }).get(url);
+    if (performance.now() - entry.asked > lookAgainMs) {
+      entry.asked = performance.now();
+      lastServed(place, url).then((capture) => {
+        entry.saved = capture ? { crawl: capture.crawl, at: capture.timestamp.replace(/(....)(..)(..)(..)(..)(..).*/, "$1-$2-$3T$4:$5:$6Z") } : null;
+        arrived();
+      }, () => {});
+    }
+    return entry.saved;
+  };
+}
+
+// lastCapture has the date of the last capture, and what there is to say about the latest crawl.
+function lastCapture({ last_crawl, last_good_crawl, last_run, state, pages, problems, shared_crawl }, saved, missingOf) {
   const isGood = last_crawl === last_good_crawl;
   const missing = last_good_crawl && isGood && !shared_crawl && missingOf(last_good_crawl);
   return [
-    last_good_at ? crawlLink(last_good_crawl, format.day(last_good_at)) : "None yet",
+    saved ? crawlLink(saved.crawl, format.day(saved.at)) : saved === null && "None yet",
     last_crawl && (isGood ? !shared_crawl && h("small", {}, format.plural(pages, "URL"))
       : h("div", {}, crawlLink(last_crawl, stateBadge({ state, seed_saved: false, progress: { saved: pages } })))),
     missing?.total > 0 && h("small", {}, crawlLink(missing.id, h("span", { class: "short" }, format.plural(missing.total, "missing file")))),
-    problems.length > 0 && h("small", { class: "warned", title: problems.map(format.warning).join("\n") }, format.plural(problems.length, "warning"), shared_crawl && ", shared"),
+    problems.length > 0 && h("small", { class: "warned", title: problems.map(format.warning).join("\n") }, crawlLink(last_crawl, format.plural(problems.length, "warning")), shared_crawl && ", shared"),
     last_run && last_run.outcome !== "made" && h("small", { class: "warned", title: inWords(last_run.detail) }, `last run ${last_run.outcome}`),
   ];
 }
