@@ -1,9 +1,11 @@
 package server_test
 
 import (
+	"cmp"
 	"encoding/csv"
 	"encoding/json"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -97,6 +99,39 @@ func TestEachChangeHasOneRowInItsTenantsTrail(t *testing.T) {
 	for _, query := range []string{"since=lately", "cursor=x", "limit=0"} {
 		library.want(422, "GET /v1/audit?"+query, "")
 	}
+}
+
+func TestARowNamesWhatItsCallIsAboutAndNotWhatElseHasChanged(t *testing.T) {
+	cluster, operator := start(t)
+	library := operator.as(cluster.Tenant(t, "library"))
+	operator.want(200, "PATCH /v1/tenants/library", `{"max_running": 1}`)
+	change := func(status int, call, body, subject string) (made string) {
+		t.Helper()
+		id := library.want(status, call, body).json["id"]
+		made = fmt.Sprint("crawls/", id)
+		row := library.want(200, "GET /v1/audit?limit=1", "").json["events"].([]any)[0].(map[string]any)
+		if want := cmp.Or(subject, made); row["subject"] != want {
+			t.Errorf("the row of %s is about %v, want %s", call, row["subject"], want)
+		}
+		return made
+	}
+	for _, name := range []string{"old", "new"} {
+		change(201, "POST /v1/collections", `{"name": "`+name+`"}`, "collections/"+name)
+	}
+	schedule := library.want(201, "POST /v1/schedules", `{"cron": "0 0 29 2 *", "crawl": `+endless+`}`).json["id"]
+	change(201, fmt.Sprint("POST /v1/schedules/", schedule, "/run"), "", "")
+
+	// That run gives way to each of these, or is overtaken in the queue.
+	crawl := change(201, "POST /v1/crawls", `{"seeds": ["http://slow.test/100000/1"], "collection": "old"}`, "")
+	change(200, "POST /v1/"+crawl+"/suspend", "", crawl)
+	change(200, "POST /v1/"+crawl+"/resume", "", crawl)
+	upload := change(201, "POST /v1/imports?collection=old", "WARC/1.0\r\nWARC-Type: warcinfo\r\nContent-Length: 0\r\n\r\n\r\n\r\n", "")
+
+	change(200, "PATCH /v1/"+crawl, `{"collection": "new"}`, crawl)
+	change(200, "POST /v1/"+crawl+"/cancel", "", crawl)
+	change(204, "DELETE /v1/"+crawl, "", crawl)
+	change(204, "DELETE /v1/imports/"+path.Base(upload), "", upload)
+	change(204, "DELETE /v1/collections/old", "", "collections/old")
 }
 
 func TestUsageHasWhatCrawlsHaveSavedAlsoOnceTheyAreDeleted(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -83,20 +84,35 @@ func (s *State) Audited(t *Tx, deed *Deed, owner string, decide func() error) er
 	deed.once.Do(func() {
 		row, at := deed.row, t.env.Now.Add(-t.env.ClockLead)
 		row.Id, row.At, row.Tenant = AuditID(at)+fmt.Sprintf("%016x", t.env.Random.Uint64()), at.UnixNano(), owner
+		var written []Subject
 		for _, w := range t.txn.Then[first:] {
 			altered := s.alteredBy(w, owner)
 			if row.Tenant == OperatorTenant {
 				row.Tenant = cmp.Or(altered.Tenant, OperatorTenant)
 			}
-			if len(altered.Subjects) > 0 && altered.Subjects[0].Name != "" && row.Subject == "" {
-				row.Subject = string(altered.Subjects[0].Topic) + "/" + altered.Subjects[0].Name
+			if len(altered.Subjects) > 0 && altered.Subjects[0].Name != "" {
+				written = append(written, altered.Subjects[0])
 			}
 		}
+		row.Subject = subjectOf(row, written)
 	})
 	if s.Audit.rows[deed.row.Id] == nil {
 		t.put(keyAudit+deed.row.Id, deed.row)
 	}
 	return nil
+}
+
+// subjectOf chooses among the things that a call has written, since it may also have sent a run back to the queue, or touched a crawl's collection.
+// It takes what the path names, unless the call makes something. What is made is written last, once there is room for it.
+func subjectOf(row *wire.AuditRow, written []Subject) (subject string) {
+	const created = 201
+	for _, w := range written {
+		subject = string(w.Topic) + "/" + w.Name
+		if row.Status != created && strings.Contains(row.Path+"/", "/"+subject+"/") {
+			break
+		}
+	}
+	return subject
 }
 
 // Newest returns up to n rows of a tenant, or of all, whose ids sort below before, if that is given. The newest comes first.
