@@ -98,6 +98,8 @@ func (s *store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		io.WriteString(w, "<LocationConstraint></LocationConstraint>")
 	case query.Get("list-type") == "2":
 		s.list(w, r)
+	case query.Has("versions") && query.Get("delimiter") == "":
+		s.listVersions(w, query.Get("prefix"))
 	case query.Has("delete"):
 		var request struct{ Object []struct{ Key string } }
 		xml.Unmarshal(body, &request)
@@ -190,6 +192,30 @@ func (s *store) list(w http.ResponseWriter, r *http.Request) {
 	if len(result.Contents) > limit {
 		result.Contents, result.IsTruncated, result.NextContinuationToken = result.Contents[:limit], true, result.Contents[limit-1].Key
 	}
+	w.Header().Set("Content-Type", "application/xml")
+	xml.NewEncoder(w).Encode(result)
+}
+
+// listVersions answers as a bucket that keeps no old versions, and in one page: each object is its own latest version, whose id is "null".
+func (s *store) listVersions(w http.ResponseWriter, prefix string) {
+	type version struct {
+		Key      string
+		ID       string `xml:"VersionId"`
+		IsLatest bool
+		Size     int
+	}
+	var result struct {
+		XMLName xml.Name `xml:"ListVersionsResult"`
+		Version []version
+	}
+	s.mu.Lock()
+	for key, o := range s.objects {
+		if strings.HasPrefix(key, prefix) {
+			result.Version = append(result.Version, version{key, "null", true, len(o.data)})
+		}
+	}
+	s.mu.Unlock()
+	slices.SortFunc(result.Version, func(a, b version) int { return strings.Compare(a.Key, b.Key) })
 	w.Header().Set("Content-Type", "application/xml")
 	xml.NewEncoder(w).Encode(result)
 }
