@@ -41,6 +41,8 @@ var promises = map[int]string{
 	151: "tables of seeds", 152: "unknown parameters, and filters", 153: "read tokens", 154: "a seed list's key", 157: "robots: links", 168: "limits for a domain",
 	178: "a session stays at its site", 180: "a session is shown nowhere", 181: "changes of a schedule", 182: "a connection serves one crawl",
 	183: "verify finds damage", 184: "the replica restores", 185: "imports", 186: "a broken file costs no other",
+	200: "usage is exact and never falls", 201: "one row for each change", 202: "usage and trail are a tenant's own",
+	203: "a search finds each version once", 204: "a search finds only what replay shows",
 }
 
 // A read is one crawl in one answer.

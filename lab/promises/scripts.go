@@ -64,6 +64,8 @@ var scripts = []script{
 	{name: "pausing", play: (*scene).pausing},
 	{name: "replica", play: (*scene).replica},
 	{name: "imports", play: (*scene).imports},
+	{name: "accounts", play: (*scene).accounts},
+	{name: "search", play: (*scene).search},
 }
 
 // chain is a site of so many pages, from /p0, each of which links to the next.
