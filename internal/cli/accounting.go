@@ -92,13 +92,13 @@ func auditCommand() *cobra.Command {
 		})
 		return all, err
 	}, func(w io.Writer, list api.AuditList) {
-		row(w, "AT", "TENANT", "WHO", "CALL", "ABOUT")
+		row(w, "AT", "TENANT", "WHO", "CALL", "ABOUT", "TOKEN")
 		for _, e := range list.Events {
 			about := e.Fields
 			if e.Subject != "" && !strings.Contains(e.Path, "/"+e.Subject) {
 				about = append([]string{e.Subject}, about...)
 			}
-			row(w, e.At.Local().Format(time.RFC3339), e.Tenant, e.Who, e.Method+" "+e.Path, strings.Join(about, " "))
+			row(w, e.At.Local().Format(time.RFC3339), e.Tenant, e.Who, e.Method+" "+e.Path, strings.Join(about, " "), e.TokenID)
 		}
 		if list.Next != nil {
 			row(w, "There may be more; --limit 0 lists all.")

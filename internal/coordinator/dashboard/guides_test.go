@@ -214,7 +214,7 @@ func TestTheGuideToRunningTheServiceWorks(t *testing.T) {
 	g.step(`town.test +1 +10s`)
 	g.step(`\d{4}-\d\d +city-library +\d`)
 	g.run("cat bill.csv", `^month,tenant,pages,new_bytes,`)
-	g.step(`(?s)Ada Lovelace +POST /v1/crawls .*city-library +POST /v1/tokens +role=curator.*operator +POST /v1/tenants`)
+	g.step(`(?s)Ada Lovelace +POST /v1/crawls +crawls/\w+ +\w+\n.*city-library +POST /v1/tokens +role=curator.*operator +POST /v1/tenants`)
 	g.step()
 	g.allWereTried()
 
