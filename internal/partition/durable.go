@@ -83,7 +83,7 @@ func (p *results) Idle(frontier.Stats) bool                                    {
 
 func (p *intake) Restore(_ time.Time, position *wire.Position, log []*wire.LogEntry) {
 	p.renders = rendering.Open(p.rendered, p.cfg.Memory, log)
-	p.rereads = reread.Open(p.frontier, p.spec.Scope, position, log)
+	p.rereads = reread.Open(p.frontier, p.spec.Scope, position, log, p.noteWayToSitemaps)
 	p.noteCommitted(position)
 	p.reviewScope(p.terms.Scope.Listed())
 }

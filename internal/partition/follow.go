@@ -30,7 +30,11 @@ func (p *intake) noteUnfollowed(e crawl.Entry, result *wire.Result) {
 		left.Outside = true // Its target has been taken only as an embed.
 	}
 	p.rereads.Saved(e, result.Task, left)
-	// The sitemaps in a robots.txt are links of the best page at its origin.
+	p.noteWayToSitemaps(e)
+}
+
+// noteWayToSitemaps is for each way to a saved URL. The sitemaps in a robots.txt are links of the best page at its origin.
+func (p *intake) noteWayToSitemaps(e crawl.Entry) {
 	if mayImprove := e.IsSeed() || p.spec.Scope.MindsDepth(); mayImprove && p.permits.obeysRobots() && e.WantsSitemaps() && !e.IsPassed() {
 		p.frontier.NoteFetched(e, weburl.Origin(e.URL)+robotsPath)
 	}

@@ -561,3 +561,36 @@ func TestADepthThatIsRaisedFromZeroTriesTheSitemapsOfSavedSeeds(t *testing.T) {
 		t.Errorf("it saved %v", b.archived())
 	}
 }
+
+func TestTheSitemapOfAPicturesHostIsReadAlthoughThePictureIsNotReadAgain(t *testing.T) {
+	overSoManySeeds(t, 8, func(t *testing.T, _ uint64, random *rand.Rand) {
+		const home, picture, gallery = "http://h0.test/", "http://img.h0.test/1.png", "http://img.h0.test/gallery"
+		g := tangle{seeds: []string{home}, text: map[string][]edge{
+			home: {{picture, crawl.HopEmbed}, {home + "next", crawl.HopLink}}, home + "next": {{picture, crawl.HopLink}},
+			"http://img.h0.test" + robotsPath: {{gallery, crawl.HopLink}},
+		}}
+		b := g.bench(t, func(s *crawl.Spec) {
+			s.Render, s.Scope.Kind, s.Scope.MaxDepth = crawl.RenderOff, crawl.ScopeDomain, new(5)
+		})
+		g.crawlInAnyOrder(b, random, nil)
+		b.wantExactly(map[string]int{home: 1, home + "next": 1, picture: 1, gallery: 1})
+	})
+}
+
+func TestAReadingThatAwaitsItsPageIsDueOnceThatIsSavedUnderAnotherKey(t *testing.T) {
+	const home, frame = "http://h0.test/", "http://h0.test/frame"
+	g := tangle{seeds: []string{home}, text: map[string][]edge{home: {{frame, crawl.HopEmbed}, {frame, crawl.HopLink}}}}
+	b := g.bench(t, func(s *crawl.Spec) { s.Render = crawl.RenderOff })
+	for b.p.counts.Saved == 0 {
+		b.advance(100 * time.Millisecond)
+		b.visit()
+	}
+	b.commit()
+	if b.advance(time.Second); b.rereadJobs > 0 {
+		t.Fatal("the archive was opened for a page that is pending")
+	}
+	b.p.intake.rereads.Settled(crawl.Entry{URL: frame, Details: crawl.Details("").With(crawl.PutOff, "1"), Path: string(crawl.HopEmbed)})
+	if b.advance(time.Second); b.rereadJobs == 0 {
+		t.Error("the reading waits for the crawl's end")
+	}
+}

@@ -90,28 +90,18 @@ func (f *Frontier) items() int64 {
 	return f.pending + f.ranks.again + f.ranks.shallower + f.ranks.putOff + f.ranks.seeds.queued
 }
 
-// TakeAgain returns up to n items that are to be read again. Their URLs may still be pending. Those that a fate spares are done instead. Those that are only
+// TakeAgain returns up to n items that are to be read again. Their URLs may still be pending. Those that are only
 // shallower stay queued unless they are asked for, since they change nothing before some page lies at max_depth.
 func (f *Frontier) TakeAgain(n int, shallower bool) (items []Item) {
 	f.locked(func() {
-		take := func(queue uint64) {
-			for len(items) < n {
-				taken, _ := f.takeFrom(f.hosts[queue], n-len(items))
-				if len(taken) == 0 {
-					return
-				}
-				for _, item := range taken {
-					toFetch, fate := f.young.itemOf(f.hasher.fingerprint([]byte(item.Key())))
-					if item.Awaits = toFetch != nil && toFetch.Again == 0; fate.Spares(item.Again) {
-						f.done(item)
-					} else {
-						items = append(items, item)
-					}
-				}
-			}
+		items, _ = f.takeFrom(f.hosts[againQueue], n)
+		if shallower {
+			more, _ := f.takeFrom(f.hosts[shallowerQueue], n-len(items))
+			items = append(items, more...)
 		}
-		if take(againQueue); shallower {
-			take(shallowerQueue)
+		for i := range items {
+			toFetch, fate := f.young.itemOf(f.hasher.fingerprint([]byte(items[i].Key())))
+			items[i].Awaits, items[i].Fate = toFetch != nil && toFetch.Again == 0, fate
 		}
 	})
 	return items

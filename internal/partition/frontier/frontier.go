@@ -47,6 +47,7 @@ type Item struct {
 	takenBytes int32  // what it counts for while it is taken, so that the caller may change its Entry
 	Again      Reason // zero if it is to be fetched
 	Awaits     bool   // it is to be read again, and its URL was known to be pending when it was taken
+	Fate       Fate   // of its URL, likewise
 	lane       laneID
 	embed      bool // it is among PendingEmbeds; set like takenBytes
 	seed       bool // it is among outside.seeds; likewise

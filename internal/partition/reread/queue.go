@@ -61,6 +61,7 @@ type Progress struct {
 // A Queue is one partition's pages to be read again. It has one job at a time.
 type Queue struct {
 	frontier   *frontier.Frontier
+	spared     func(crawl.Entry) // is told of each better way that needs no reading
 	committed  *wire.Position
 	isReadable bool // see Readable
 	hand       []*frontier.Item
@@ -83,8 +84,8 @@ type stalled struct {
 }
 
 // Open returns the queue that a log describes, which is empty for a new crawl. Readable must follow.
-func Open(f *frontier.Frontier, rules crawl.ScopeRules, position *wire.Position, log []*wire.LogEntry) *Queue {
-	return &Queue{frontier: f, sweep: openSweep(rules, position, log)}
+func Open(f *frontier.Frontier, rules crawl.ScopeRules, position *wire.Position, log []*wire.LogEntry, spared func(crawl.Entry)) *Queue {
+	return &Queue{frontier: f, spared: spared, sweep: openSweep(rules, position, log)}
 }
 
 // queued counts the items that matter, in hand or not.
@@ -119,9 +120,26 @@ func (q *Queue) LeavesUnread(stats frontier.Stats) bool {
 
 // Fill takes items from the frontier, so that BestWay knows of them.
 func (q *Queue) Fill() {
-	for _, item := range q.frontier.TakeAgain(maxInHand-len(q.hand), q.readsShallower(q.frontier.Stats())) {
-		q.hand = append(q.hand, &item)
+	for hasRoom := true; hasRoom; {
+		hasRoom = false
+		for _, item := range q.frontier.TakeAgain(maxInHand-len(q.hand), q.readsShallower(q.frontier.Stats())) {
+			if q.spare(&item, item.Fate) {
+				hasRoom = true
+			} else {
+				q.hand = append(q.hand, &item)
+			}
+		}
 	}
+}
+
+// spare ends an item if its URL's fate leaves nothing to read, and reports whether it has.
+func (q *Queue) spare(item *frontier.Item, fate frontier.Fate) bool {
+	needless := fate.Spares(item.Again)
+	if needless {
+		q.frontier.Done(*item)
+		q.spared(item.Entry)
+	}
+	return needless
 }
 
 // Next returns the job to start, if one is due, and otherwise when to ask again. Zero means after the next Wake.
@@ -266,7 +284,7 @@ func (q *Queue) BestWay(e crawl.Entry) crawl.Entry {
 func (q *Queue) Settled(e crawl.Entry) {
 	lacks := func(route string) bool { return !slices.Contains(e.Routes(), route) }
 	q.hand = slices.DeleteFunc(q.hand, func(item *frontier.Item) bool {
-		item.Awaits = item.Awaits && !isFor(item, e)
+		item.Awaits = item.Awaits && item.URL != e.URL // A URL that was put off has come back under another key.
 		if !isFor(item, e) || item.Again == frontier.WiderScope || item.Again&frontier.NowAnEmbed != 0 && !e.IsEmbed() {
 			return false
 		}
@@ -283,13 +301,7 @@ func (q *Queue) SavedForGood(e crawl.Entry, fate frontier.Fate) {
 	if q.frontier.Stats().Again > int64(len(q.hand)) {
 		q.Fill()
 	}
-	q.hand = slices.DeleteFunc(q.hand, func(item *frontier.Item) bool {
-		needless := fate.Spares(item.Again) && isFor(item, e)
-		if needless {
-			q.frontier.Done(*item)
-		}
-		return needless
-	})
+	q.hand = slices.DeleteFunc(q.hand, func(item *frontier.Item) bool { return isFor(item, e) && q.spare(item, fate) })
 }
 
 func isFor(item *frontier.Item, e crawl.Entry) bool {
