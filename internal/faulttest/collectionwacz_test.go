@@ -256,3 +256,26 @@ func TestACollectionsDownloadReplaysAStyleSheetThatAnotherCrawlHasSaved(t *testi
 		}
 	})
 }
+
+// The index names only the first page that led to a file, which for one of the two sites is the other's.
+func TestASitesDownloadHasTheFilesThatAnotherSitesScriptOrLinkLedToFirst(t *testing.T) {
+	t.Parallel()
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		n.startRenderer()
+		cdn := n.open(outlet{})
+		sites := []*outlet{n.open(outlet{}), n.open(outlet{})}
+		for _, o := range sites {
+			page := fmt.Sprintf(`<img src=%q><a href=%q>report</a><script src="/app.js"></script>`, cdn.url("/"+o.host+".jpg"), cdn.url("/report.pdf"))
+			n.edit(func() {
+				o.special = map[string][2]string{"/widget": {"text/html", page}, "/data/widget": {"text/plain", "only the picture " + cdn.url("/icon")}}
+			})
+		}
+		var c api.Crawl
+		n.call("POST /v1/crawls", fmt.Sprintf(`{"seeds": [%q, %q], "collection": "news", "scope": {"kind": "prefix"}, "render": "all"}`, sites[0].url("/widget"), sites[1].url("/widget")), &c)
+		n.await("the crawl ends", func() bool { n.call("GET /v1/crawls/"+c.ID, "", &c); return c.State.Ended() })
+		for _, o := range sites {
+			n.wantListed(n.downloadNews("site="+o.host).listed, o.url("/widget"), o.url("/app.js"), o.url("/data/widget"), o.url("/more/widget"),
+				cdn.url("/"+o.host+".jpg"), cdn.url("/report.pdf"), cdn.url("/icon"))
+		}
+	})
+}

@@ -154,7 +154,10 @@ func (outletBrowser) Render(ctx context.Context, page browser.Page, saved browse
 			result.Links = append(result.Links, browser.Link{URL: origin + story, Hop: crawl.HopLink})
 		}
 		if _, picture, has := strings.Cut(string(text), "\r\n\r\nonly the picture "); has {
-			result.Text, result.Links = built.Text{}, append(result.Links, browser.Link{URL: origin + picture, Hop: crawl.HopEmbed})
+			if strings.HasPrefix(picture, "/") {
+				picture = origin + picture
+			}
+			result.Text, result.Links = built.Text{}, append(result.Links, browser.Link{URL: picture, Hop: crawl.HopEmbed})
 		}
 	}
 	return result, nil

@@ -2,7 +2,8 @@ package export
 
 // A download of one site, or of some dates, must also have what its pages embed from other hosts and other dates.
 // An index says only which page first led to an embed. So each chosen page is read, and its embeds are looked up.
-// What only a script asks for is in no page, and is found in the crawl's own index instead.
+// What only a script asks for is in no page, and is found in the crawl's own index instead. If that names
+// another site's page as the first, that page is read too: what its text does not name, a script has loaded, and may load for any site.
 
 import (
 	"cmp"
@@ -30,6 +31,8 @@ const (
 	neededBytes = 24
 	// maxAsked bounds the lookups that are remembered. Forgetting them costs only time.
 	maxAsked = 200_000
+	// maxGuests are judged by one reading of their page.
+	maxGuests = 100
 	// maxResponseBytes of a page are searched for its embeds, as when it was saved.
 	maxResponseBytes = 16 << 20
 )
@@ -64,7 +67,8 @@ type planner struct {
 	unread      []unreadPage
 	asked       map[[16]byte]bool
 	leadsOn     map[[16]byte]bool // the URLs of the needed that have been read
-	scriptHosts map[string]bool
+	scriptHosts map[string]bool   // of the download's scripts, and of its pages that have any
+	guests      []index.Entry     // that one page outside the download has led to: see mayBeShared
 }
 
 // An unreadPage is a response that may embed something.
@@ -72,6 +76,7 @@ type unreadPage struct {
 	crawl, url string
 	time       time.Time
 	places     []index.Place // as from placesOf
+	guests     []index.Entry // unless nil, the page is not in the download, and is read only to judge these
 }
 
 func (s selected) makePlan(j job) ([]piece, error) {
@@ -145,7 +150,7 @@ func (p *planner) note(c *collection.Capture) error {
 	}
 	way := crawl.Entry{Path: c.Hops}
 	if c.Status/100 == 2 && textTypes.MatchString(mime) && !c.IsRobots() || c.Status/100 == 3 && (way.IsEmbed() || way.IsSeed() || way.IsLinkedFile()) {
-		p.unread = append(p.unread, unreadPage{c.Crawl, c.URL, c.Time, places})
+		p.unread = append(p.unread, unreadPage{c.Crawl, c.URL, c.Time, places, nil})
 	}
 	return nil
 }
@@ -181,9 +186,10 @@ func digestOf(parts ...any) [16]byte {
 }
 
 // want adds the capture that a crawl's page would be shown with at some time. It asks once for all the crawl's pages of one hour.
-func (p *planner) want(wanted *index.Entry, by string, at time.Time) error {
+// What the page only links to is added if it is a file.
+func (p *planner) want(wanted *index.Entry, by string, at time.Time, isLinked bool) error {
 	name := wanted.Name()
-	question := digestOf(by, at.Unix()/3600, name)
+	question := digestOf(by, at.Unix()/3600, name, isLinked)
 	if p.asked[question] {
 		return nil
 	} else if len(p.asked) == maxAsked {
@@ -201,7 +207,7 @@ func (p *planner) want(wanted *index.Entry, by string, at time.Time) error {
 	if err == nil && !found {
 		c, found, err = p.Captures.Nearest(p.ctx, wanted.ReplayURL(), at, shown)
 	}
-	if err != nil || !found {
+	if err != nil || !found || isLinked && !(crawl.Entry{Path: c.Hops}).IsLinkedFile() && (c.IsHTML() || c.Status/100 != 2) {
 		return err
 	} else if host := hostOf(c.Key); strings.Contains(c.MIME, "script") {
 		p.scriptHosts[host] = true
@@ -253,25 +259,92 @@ func (p *planner) readSome() error {
 	}
 	err := reads.Wait()
 	for i := 0; err == nil && i < len(some); i++ {
-		var urls []string
+		var urls, files []string
+		var hasScripts bool
 		err = p.compute(func() {
 			response, _ := io.ReadAll(io.LimitReader(responseIn(records[i][0], records[i][1]), maxResponseBytes)) // A record that is cut has a beginning.
-			urls = p.Embeds(some[i].url)(response, maxResponseBytes)
+			urls, files, hasScripts = p.Search(some[i].url, response, maxResponseBytes)
 		})
-		for n := 0; err == nil && n < len(urls); n++ {
-			err = p.want(index.Named(urls[n]), some[i].crawl, some[i].time)
+		if err == nil && some[i].guests != nil {
+			err = p.wantGuests(some[i], urls)
+		} else if err == nil {
+			err = p.wantParts(some[i], urls, files, hasScripts)
 		}
 	}
 	return err
 }
 
+// wantParts takes what was found in one of the download's responses.
+func (p *planner) wantParts(page unreadPage, urls, files []string, hasScripts bool) (err error) {
+	key := index.URLPrefix(page.url)
+	if hasScripts {
+		p.scriptHosts[hostOf(key)] = true
+	}
+	for n := 0; err == nil && n < len(urls); n++ {
+		err = p.want(index.Named(urls[n]), page.crawl, page.time, false)
+	}
+	for n := 0; err == nil && p.HasKey(key) && n < len(files); n++ {
+		if !p.HasKey(index.URLPrefix(files[n])) {
+			err = p.want(index.Named(files[n]), page.crawl, page.time, true)
+		}
+	}
+	return err
+}
+
+// wantGuests adds those of a page's guests that its text does not name.
+func (p *planner) wantGuests(page unreadPage, named []string) (err error) {
+	slices.Sort(named)
+	for n := 0; err == nil && n < len(page.guests); n++ {
+		if _, isNamed := slices.BinarySearch(named, page.guests[n].URL); !isNamed {
+			err = p.want(&page.guests[n], page.crawl, page.guests[n].Time, false)
+		}
+	}
+	return err
+}
+
+// mayBeShared reports whether the download's scripts may ask for an embed that a page outside the download was the first to lead to.
+// That is so unless the embed lies at that page's own host, from which the download has no script.
+func (p *planner) mayBeShared(e *index.Entry) bool {
+	if len(p.scriptHosts) == 0 || e.Failure != "" || e.Via == "" || !e.IsEmbed() || e.IsRobots() {
+		return false
+	}
+	host := hostOf(e.URLKey())
+	return p.scriptHosts[host] || host != hostOf(index.URLPrefix(e.Via))
+}
+
+// queueGuests has the page read that has led to the guests. If that is gone, they are all taken.
+func (p *planner) queueGuests(id string) error {
+	if len(p.guests) == 0 {
+		return nil
+	}
+	page := unreadPage{crawl: id, url: p.guests[0].Via, guests: p.guests}
+	p.guests = nil
+	c, found, err := p.Captures.Nearest(p.ctx, page.url, page.guests[0].Time, func(c *collection.Capture) (bool, error) {
+		return p.members[c.Crawl] != nil && c.URL == page.url && c.Kind != index.KindRevisit && !c.IsError(), nil
+	})
+	if err == nil && found {
+		page.places = slices.Compact([]index.Place{c.Place(c.Crawl), c.Payload(c.Crawl)})
+		p.unread = append(p.unread, page)
+	} else if err == nil {
+		err = p.wantGuests(page, nil)
+	}
+	return p.readWhenDue(err)
+}
+
 // addLoaded adds what a crawl has saved for the site's pages, or has left to earlier runs. That includes what scripts have loaded, and linked files.
 func (p *planner) addLoaded(id string) error {
-	see := func(e *index.Entry) error {
-		if !p.wasLoaded(e) || p.HasTime(e.Time) && p.HasKey(e.URLKey()) {
-			return nil
+	see := func(e *index.Entry) (err error) {
+		switch {
+		case p.HasTime(e.Time) && p.HasKey(e.URLKey()):
+		case p.wasLoaded(e):
+			return p.readWhenDue(p.want(e, id, e.Time, false))
+		case p.mayBeShared(e):
+			if len(p.guests) == maxGuests || len(p.guests) > 0 && p.guests[0].Via != e.Via {
+				err = p.queueGuests(id)
+			}
+			p.guests = append(p.guests, *e)
 		}
-		return p.readWhenDue(p.want(e, id, e.Time))
+		return err
 	}
 	m, err := p.Archives(id)(p.ctx)
 	if err != nil {
@@ -297,7 +370,7 @@ func (p *planner) addLoaded(id string) error {
 			return err
 		}
 	}
-	return nil
+	return p.queueGuests(id)
 }
 
 // wasLoaded reports whether one of the download's pages has led to a file, or may have. Another site's page may have

@@ -35,8 +35,8 @@ type Selection struct {
 	// Shows says whether a capture may be in the download at all. Hiding differs whenever its answers may.
 	Shows  func(context.Context, *collection.Capture) (bool, error)
 	Hiding string
-	// Embeds finds what the response from a URL embeds, or redirects to.
-	Embeds func(url string) archive.Decoder
+	// Search finds what the response from a URL embeds or redirects to, the files that it links to, and whether it has scripts.
+	Search func(url string, response []byte, limit int) (embeds, files []string, hasScripts bool)
 }
 
 // selected is a Selection of the crawls that its collection had when it was opened.

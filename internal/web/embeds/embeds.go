@@ -10,24 +10,35 @@ import (
 	"golang.org/x/net/html"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/urlwords"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/web/links"
 )
 
 // Of returns what the response from a URL embeds, or redirects to. The limit bounds the bytes of the body, and those of the result.
-func Of(url string, response []byte, limit int) (urls []string) {
+func Of(url string, response []byte, limit int) []string {
+	urls, _, _ := WithFiles(url, response, limit)
+	return urls
+}
+
+// WithFiles also returns the links that seem to lead to files, and whether the response has scripts, which may load more.
+func WithFiles(url string, response []byte, limit int) (urls, files []string, hasScripts bool) {
 	status, header, body := fetch.ParseSaved(response, limit)
 	if target, err := weburl.Resolve(url, header.Get("Location")); err == nil && status/100 == 3 {
-		return []string{target}
+		return []string{target}, nil, false
 	}
 	doc := links.Document{URL: url, ContentType: header.Get("Content-Type"), Body: body, Unrendered: true, Proceed: func() bool { return limit > 0 }}
-	new(links.Finder).Find(doc, func(url []byte, hop crawl.Hop) {
-		if limit -= len(url); hop != crawl.HopLink && limit > 0 && len(url) <= crawl.MaxURLBytes {
+	summary := new(links.Finder).Find(doc, func(url []byte, hop crawl.Hop) {
+		switch limit -= len(url); {
+		case limit <= 0 || len(url) > crawl.MaxURLBytes:
+		case hop != crawl.HopLink:
 			urls = append(urls, string(url))
+		case urlwords.LooksLikeFile(url):
+			files = append(files, string(url))
 		}
 	})
-	return urls
+	return urls, files, summary.Scripts != 0
 }
 
 // Roles calls see with each URL in the tags of a saved page whose element says what the URL is for, such as a "style".

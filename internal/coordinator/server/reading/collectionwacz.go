@@ -12,10 +12,10 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/archive/export"
 	"github.com/harborlight/fairshare/internal/archive/index"
-	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/search"
+	"github.com/harborlight/fairshare/internal/web/embeds"
 )
 
 const waczType = "application/wacz"
@@ -71,7 +71,7 @@ func (s *Service) downloadCollection(ctx context.Context, caller httpapi.Caller,
 	if err != nil {
 		return nil, err
 	}
-	selection := export.Selection{Record: c.Record, Captures: s.Captures(c), Archives: s.originalsOf(c.Record.Tenant), Embeds: catalog.DecodeEmbeds}
+	selection := export.Selection{Record: c.Record, Captures: s.Captures(c), Archives: s.originalsOf(c.Record.Tenant), Search: embeds.WithFiles}
 	if selection.Extent, err = extentOf(in.Selection); err != nil {
 		return nil, err
 	}
