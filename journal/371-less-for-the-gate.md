@@ -29,8 +29,13 @@ We recorded 45 s of the agents' requests, and replayed eight renamed copies into
 
 The last three give the same number of orders and tickets.
 
+Postponing a host as soon as its scout finds a long line changes the requests themselves, so it needed a run of its own. With two places in each line, as one of 64 parts has, the hosts in line at the gate fell from about 2,200 to 900. The gate's time for each request to a site fell from 27 to 22 µs. That is one run of each, like the first two rows above.
+
 ## Decision
 - **Scouts** (`gate/scout.go`). A table of over 64 hosts gives a new host's first turn by itself. That turn only looks up the address, in the crawl's own slot as before, and the fetcher refuses to send anything on it. A small crawl's start is unchanged.
+- **A part takes only its share of a line** (`turnAway` in `partition/window.go`). Each part kept 16 hosts waiting at a crowded address as if it were alone, and each of those kept its place in the window for 10 s. Now a new host that finds its part's share taken is postponed before the gate hears of it, if others wait for the window. A host that comes back is never turned away again.
 - **Fewer objects** (`gate/room.go`). The profile was flat, with about 200 ns at the first read of each object.
+
+We did not build such lines into the gate's tables. A host held back there would be claimed just before its 10 s were over, and one that waits for another reason would hold up its neighbours.
 
 To use `Table.Start`'s lookups for all hosts would have been less code. But those run outside the crawl's slots, so nothing would bound them, and dead hosts would still be claimed. Huge pages need a setting of the machine, or advice on memory that belongs to Go's runtime.

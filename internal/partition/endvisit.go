@@ -96,6 +96,10 @@ func (p *lender) endVisit(now time.Time, l *loan, end *wire.VisitEnd) {
 	}
 	if end.Address != "" {
 		h.line = lineOf(end.Address)
+		if v.turn.Scout && !*p.closed && p.hosts.turnAway(now, h) {
+			p.table.End(now, v.turn, lastEnd)
+			return
+		}
 	}
 	if end.RetryAfterNs > 0 {
 		p.table.RetryAfter(now, h.name, lastEnd.Add(time.Duration(end.RetryAfterNs)))

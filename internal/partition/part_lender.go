@@ -58,6 +58,7 @@ type lenderNeeds struct {
 		refresh(now time.Time) time.Time
 		takeFromFrontier(now time.Time, h *host, n int)
 		tellGate(now time.Time, host string, end *wire.VisitEnd)
+		turnAway(now time.Time, h *host) bool
 	}
 	jars interface {
 		cookiesAt(h *host) cookies.List

@@ -69,6 +69,8 @@ type window struct {
 	// Turns are counted by line, for this second and the last, while there are reviews.
 	turns, earlierTurns map[frontier.Line]int
 	countedSince        time.Time
+	// standing counts the hosts in each line of a divided crawl: those of the last review, and those that have joined since.
+	standing map[frontier.Line]int
 
 	terms uint32 // zero if they have changed
 }
@@ -126,7 +128,7 @@ func (p *hosts) reviewWindow(now time.Time) time.Time {
 	w.postponed, w.full = stats.Postponed, stats.WindowFull
 	handsFull := q.tasks > maxTasks/2
 	if !stats.WindowFull && !handsFull && w.postponed == [frontier.Classes]int64{} {
-		w.turns, w.earlierTurns = nil, nil
+		w.turns, w.earlierTurns, w.standing = nil, nil, nil
 		return time.Time{}
 	}
 	if now.Before(w.reviewAt) {
@@ -139,6 +141,12 @@ func (p *hosts) reviewWindow(now time.Time) time.Time {
 	w.recallAll[classThirdParty] = p.budget.embedWaitIsOver()
 
 	waiters, lines, probes := p.findWaiters(now)
+	if p.isDivided() {
+		w.standing = make(map[frontier.Line]int, len(lines))
+		for line, all := range lines {
+			w.standing[line] = len(all)
+		}
+	}
 	pause := time.Duration(len(q.hosts)) * windowReviewPerHost
 	if len(waiters) == 0 && w.postponed == [frontier.Classes]int64{} {
 		pause *= 4
@@ -162,6 +170,25 @@ func (p *hosts) reviewWindow(now time.Time) time.Time {
 		w.postponed = p.frontier.Stats().Postponed
 	}
 	return w.reviewAt
+}
+
+// turnAway postpones a host whose address has just been found, if others wait for the window and the part has its share of that line.
+// All parts of a crawl meet the same crowded addresses. The host would only wait there, and cost the gate nearly as much as one that is served.
+func (p *hosts) turnAway(now time.Time, h *host) bool {
+	w := &p.queue.window
+	if w.standing == nil || !w.full || h.returned || h.trouble.InTrouble() || w.recallAll[h.class()] {
+		return false
+	}
+	leaving := waiter{host: h, Postponement: frontier.Postponement{Line: h.line}}
+	if len(h.lookups) == 1 && h.lookups[0].lookup.host == h {
+		leaving.lookup = h.lookups[0]
+	}
+	places := w.places(h.line) - frontier.LinePlaces + p.frontierPart().LinePlaces()
+	if w.standing[h.line] >= places && (!h.blocked || leaving.lookup != nil) && p.postpone(now, leaving) {
+		return true
+	}
+	w.standing[h.line]++
+	return false
 }
 
 // isShortOfSlots reports whether hosts that are well may be waiting for nothing else.

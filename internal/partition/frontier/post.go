@@ -42,6 +42,11 @@ func (p *Part) mostHosts() int64 {
 	return min(max(4*maxWindowHosts*int64(p.End-p.First)>>bucketBits, maxWindowHosts/8), maxWindowHosts)
 }
 
+// LinePlaces is the part's share of a line. All parts together get as many places as eight crawls.
+func (p *Part) LinePlaces() int {
+	return min(max(8*LinePlaces*(p.End-p.First)>>bucketBits, 2), LinePlaces)
+}
+
 func (h *hasher) bucketOf(url []byte) int {
 	h.locate(url)
 	return int(h.originBits >> (64 - bucketBits))
