@@ -285,6 +285,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 316 | [An independent check of what divided crawls left unexplained](316-a-check-of-divided-crawls.md) |
 | 314 | [An independent check of lines, steady crawls and surveys](314-a-check-of-lines-and-steady-crawls.md) |
 | 320 | [An independent check of patient requests, receipts and hand-overs](320-a-check-of-receipts-and-hand-overs.md) |
+| 330 | [Finding the simulations that fail now and then](330-finding-rare-failures.md) |
 | 345 | [A site is stored as a schedule](345-a-site-is-a-schedule.md) |
 | 340 | [The old bugs, checked on format 14](340-old-bugs-checked-on-format-14.md) |
 | 353 | [A collection as one WACZ](353-a-collection-as-one-wacz.md) |
