@@ -25,7 +25,7 @@ An index names only the first page that led to an embed. Two sites in one crawl 
 | all embeds of each crawl that has a chosen page | Nothing is missing, but one site of a crawl with 200 seeds gets the pictures of all 200. |
 | read the chosen pages, and look their embeds up | It misses what scripts load. |
 | the first and the third together | It misses what only a script loads, if another site's page loaded it first. That was thought to be a picture at most, but can be a whole widget ([3052](bugs/3052-site-download-lacks-shared-files.md)). |
-| those two, and what other pages have loaded from other hosts without naming it in their text (chosen) | A site with scripts also gets what only other sites' scripts need. The plan reads each page of the crawl that was the first to embed a file of another host. |
+| those two, and what other pages have loaded from other hosts without naming it in their text (chosen) | A site with scripts also gets what only other sites' scripts need. The plan reads each page of the crawl that was the first to embed a file of another host. For one of 20 sites, in a crawl of 8,000 such pages on crowded cores, a download took 2.6 to 4.1 s instead of 0.5 to 0.7 s. |
 
 The further captures are kept as 8 bytes each, and are found again by a scan of their hosts. A download without `site`, `from` and `to` reads no page for this.
 
