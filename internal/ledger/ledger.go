@@ -98,6 +98,7 @@ type Config struct {
 // is no quorum. The others answer at once with what this coordinator knows.
 type Ledger struct {
 	SeedLists SeedLists
+	Externals Externals
 
 	log    *slog.Logger
 	cipher Cipher
@@ -153,7 +154,7 @@ func New(config Config) *Ledger {
 		beats:         jury.NewMemory(time.Now()),
 		juror:         config.Juror,
 	}
-	l.SeedLists = SeedLists{l}
+	l.SeedLists, l.Externals = SeedLists{l}, Externals{l}
 	l.SetLoads(nil)
 	return l
 }

@@ -49,11 +49,11 @@ func (c Catalog) Match(ctx context.Context, id string, read *wire.ExternalSource
 		err = errors.Join(m.unlessIgnored(err), m.findReferrers(ctx, true))
 	}
 	if pack.IsDamage(err) { // What has been found is listed meanwhile, and the crawl stays unmatched.
-		return len(m.references) > 0, errors.Join(err, c.Ledger.NoteMatched(ctx, c.call, id, &wire.ExternalSource{Tenant: read.Tenant}, m.references), c.Ledger.Update(ctx, c.call, func(s *rules.State, t *rules.Tx) error { s.Catalog.SetUnreadable(t, id, true); return nil }))
+		return len(m.references) > 0, errors.Join(err, c.Ledger.Externals.NoteMatched(ctx, c.call, id, &wire.ExternalSource{Tenant: read.Tenant}, m.references), c.Ledger.Update(ctx, c.call, func(s *rules.State, t *rules.Tx) error { s.Catalog.SetUnreadable(t, id, true); return nil }))
 	} else if unlessGone(err) != nil {
 		return false, err
 	}
-	return len(m.references) > 0, c.Ledger.NoteMatched(ctx, c.call, id, read, m.references)
+	return len(m.references) > 0, c.Ledger.Externals.NoteMatched(ctx, c.call, id, read, m.references)
 }
 
 // checkUnread is for a deleted crawl whose record is damaged. It fails for as long as another crawl may refer to it.
@@ -121,7 +121,7 @@ func (c Catalog) assumeReferences(ctx context.Context, doomed ledger.Crawl) erro
 	if err != nil || len(m.references) == 0 {
 		return err
 	}
-	return c.Ledger.NoteMatched(ctx, ledger.Tidying(), doomed.ID, &wire.ExternalSource{Tenant: doomed.Record.Tenant}, m.references)
+	return c.Ledger.Externals.NoteMatched(ctx, ledger.Tidying(), doomed.ID, &wire.ExternalSource{Tenant: doomed.Record.Tenant}, m.references)
 }
 
 // unlessGone passes over a crawl that has been erased. Damage may be mended, so it leaves the references unknown.

@@ -28,7 +28,7 @@ type externalKeeper struct {
 
 // settle gives each tenant a turn.
 func (k *externalKeeper) settle(ctx context.Context) error {
-	if err := k.cfg.Ledger.DoubtOverlisted(ctx); err != nil {
+	if err := k.cfg.Ledger.Externals.DoubtOverlisted(ctx); err != nil {
 		return err
 	}
 	due, others := ledger.Ask2(k.cfg.Ledger, (*rules.Collections).ExternalSources, time.Now())
