@@ -13,6 +13,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // A sessionSite gives each newcomer an id. Its front page links to twelve articles and to /search, which links to /result.
@@ -79,7 +80,7 @@ func crawlSessionSite(t *testing.T, change func(path, text string, seen []string
 	return s, done.Warnings
 }
 
-func TestAllCookiesGetThePagesBehindATeaserOrALoneNotice(t *testing.T) {
+func TestATeaserOrALoneNoticeWarnsAndTheAdviceGetsThePage(t *testing.T) {
 	t.Parallel()
 	for name, change := range map[string]func(path, text string, seen []string) string{
 		"teasers": func(path, text string, seen []string) string {
@@ -98,9 +99,11 @@ func TestAllCookiesGetThePagesBehindATeaserOrALoneNotice(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			request := localtest.Hasty("http://a.test/")
-			if s, _ := crawlSessionSite(t, change, request); s.wrong == 0 {
-				t.Error("by default no page is wrong, so docs/limits.md is out of date")
+			var breach error
+			if s, warnings := crawlSessionSite(t, change, request); s.wrong > 0 && len(warnings) == 0 {
+				breach = fmt.Errorf("%d pages are wrong, and the crawl does not warn", s.wrong)
 			}
+			knownbug.Shows(t, "2645", breach)
 			request.Cookies = new(crawl.CookiesAll)
 			if s, warnings := crawlSessionSite(t, change, request); s.wrong+s.heads+len(warnings) > 0 {
 				t.Errorf("with all cookies %d pages are wrong after %d HEADs, and the crawl warns %+v", s.wrong, s.heads, warnings)
