@@ -208,7 +208,7 @@ func TestATokenStaysSecretAlthoughAnItemIsNamedAfterIt(t *testing.T) {
 			}
 			s := New(&crawl.Spec{Session: session}, trusting("https://news.test/"))
 			shown := fmt.Sprintf("%#v %s", s.ForPages(), s.Storage(origin+"/"))
-			if strings.Contains(shown, secret) || !strings.Contains(shown, user.Name) || origin == "https://news.test" && !strings.Contains(shown, "draft:"+s.standIn(secret)) {
+			if strings.Contains(shown, secret) || !strings.Contains(shown, user.Name) || origin == "https://news.test" && !strings.Contains(shown, "draft:"+s.newMaker().standIn(secret)) {
 				t.Errorf("pages and records get %s", shown)
 			}
 		}

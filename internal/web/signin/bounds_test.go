@@ -14,7 +14,9 @@ import (
 )
 
 func TestAStandInTakesWorkInProportionToItsSecret(t *testing.T) {
-	cost := func(n int) int { return growth.Allocated(func() { new(Session).standIn(strings.Repeat("A+", n)) }) }
+	cost := func(n int) int {
+		return growth.Allocated(func() { new(Session).newMaker().standIn(strings.Repeat("A+", n)) })
+	}
 	if small, large := cost(2000), cost(8000); large > 8*small {
 		t.Errorf("%d bytes, and %d for four times the secret", small, large)
 	}

@@ -111,7 +111,7 @@ func (r rulings) publicTexts(session crawl.Session) map[string]bool {
 	for name, value := range session.Values() {
 		r.eachText(name, value, guessed, nil, func(text string, is ruling) {
 			if is == namedPublic {
-				findSecrets("secret", text, func(part string) { public[part] = true })
+				finder{}.findSecrets("secret", text, func(part string) { public[part] = true })
 				for _, w := range wordsOf(text) {
 					public[w] = true
 				}

@@ -80,17 +80,20 @@ func (s *Session) Storage(url string) string { return s.standIns().stored[weburl
 const maxOutlineBytes = 4 << 10
 
 var (
-	isFlagOrTime = regexp.MustCompile(`^(?i:true|false|null|yes|no|on|off|bearer|\d?|1\d{9}|1\d{12}|\d{4}-\d\d-\d\dT[\d:.+Z-]+)$`).MatchString
-	isSetting    = regexp.MustCompile(`(?i)(role|plan|tier|typ|type|status|level|lang|language|lng|locale|theme|mode|edition|currency|consent|version)s?=([a-z_-]{1,16}|[\d.]{1,7})$`).MatchString
-	webToken     = regexp.MustCompile(`^(eyJ[\w-]+)\.(eyJ[\w-]+)\.[\w-]+$`)
+	isFlagOrTime  = regexp.MustCompile(`^(?i:true|false|null|yes|no|on|off|bearer|\d?|1\d{9}|1\d{12}|\d{4}-\d\d-\d\dT[\d:.+Z-]+)$`).MatchString
+	endsInSetting = regexp.MustCompile(`(?i)(role|plan|tier|typ|type|status|level|lang|language|lng|locale|theme|mode|edition|currency|consent|version)s?=([a-z_-]{1,16}|[\d.]{1,7})$`).MatchString
+	webToken      = regexp.MustCompile(`^(eyJ[\w-]+)\.(eyJ[\w-]+)\.[\w-]+$`)
 )
 
-func outline(items []crawl.StorageItem) string {
+// isSetting takes a name and a value with "=" between them. It reads only their end, which is longer than any setting.
+func isSetting(pair string) bool { return endsInSetting(pair[max(0, len(pair)-128):]) }
+
+func (f finder) outline(items []crawl.StorageItem) string {
 	local, room := [][2]string{}, maxOutlineBytes
 	for _, item := range items {
 		pair := [2]string{item.Name, blank(item.Name, item.Value).(string)}
 		useful := pair[1] == item.Value || namesSecret(item.Name) || signsIn.MatchString(item.Name) // Otherwise a page copes better with no item than with a spoiled one.
-		findSecrets(item.Name, item.Value, func(string) { useful = true })
+		f.findSecrets(item.Name, item.Value, func(string) { useful = true })
 		if size := len(encode(encode(pair))); useful && size <= room && !strings.Contains(item.Name, "@") {
 			local, room = append(local, pair), room-size
 		}

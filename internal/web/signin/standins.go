@@ -32,13 +32,14 @@ type destination struct {
 func (s *Session) makeStandIns() *standIns {
 	made := &standIns{words: map[string]string{}, reveal: map[destination]*replacer{}, stored: map[string]string{}, names: map[string]string{}}
 	secrets, credentials, revealed := map[string]string{}, map[string]string{}, map[destination]map[string]string{}
-	tokens := s.tokens()
+	maker := s.newMaker()
+	tokens := s.tokens(maker)
 	public, anySeed := s.publicWords(tokens), destination{site: "*"}
 	namedPublic := s.rulings.publicTexts(s.given)
 	note := func(to []destination, name, value string, isCookie bool) {
 		hide := func(hidden map[string]string, secret string) {
 			for _, written := range spellings(secret) {
-				hidden[written] = s.standIn(written)
+				hidden[written] = maker.standIn(written)
 				for _, d := range to {
 					if revealed[d] == nil {
 						revealed[d] = map[string]string{}
@@ -54,9 +55,9 @@ func (s *Session) makeStandIns() *standIns {
 				}
 			}
 		}
-		findSecrets(name, value, into(secrets))
+		maker.findSecrets(name, value, into(secrets))
 		findWords(name, value, isCookie, into(made.words))
-		findCredentials(name, value, into(credentials))
+		maker.findCredentials(name, value, into(credentials))
 		for _, w := range s.rulings.secretWords(name, value) {
 			if hide(made.words, w); len(w) >= minSecretBytes { // A shorter one would be found in many a URL by chance.
 				hide(secrets, w)
@@ -81,7 +82,7 @@ func (s *Session) makeStandIns() *standIns {
 					made.names[item.Name] = name
 				}
 			}
-			made.stored[o.Origin] = outline(made.renamed(slices.DeleteFunc(slices.Clone(o.LocalStorage), s.hasNamedPlainSecret)))
+			made.stored[o.Origin] = maker.outline(made.renamed(slices.DeleteFunc(slices.Clone(o.LocalStorage), s.hasNamedPlainSecret)))
 		}
 		for _, item := range o.LocalStorage {
 			note(destinations(weburl.Host(o.Origin+"/"), strings.HasPrefix(o.Origin, "http:")), item.Name, item.Value, false)
@@ -91,10 +92,10 @@ func (s *Session) makeStandIns() *standIns {
 	for name, value := range s.headers {
 		if name, _, _ = strings.Cut(name, "@"); strings.EqualFold(name, "Cookie") {
 			for _, c := range cookies.ParsePairs(value) {
-				findCredentials(c.Name, c.Value, func(secret string) { note(seeds, "token", secret, true) })
+				maker.findCredentials(c.Name, c.Value, func(secret string) { note(seeds, "token", secret, true) })
 			}
 		} else {
-			findCredentials(name, value, func(secret string) { note(seeds, "token", secret, true) })
+			maker.findCredentials(name, value, func(secret string) { note(seeds, "token", secret, true) })
 		}
 	}
 	made.hide, made.credentials = newReplacer(secrets), newReplacer(credentials)
@@ -164,7 +165,7 @@ func (s *Session) publicWords(tokens map[string]string) map[string]bool {
 
 // tokens returns the secrets that stay so although an item is named after them, with their stand-ins: the whole of a value,
 // or a long part of a cookie's. Scripts that build such a name from the value find the item under the stand-in.
-func (s *Session) tokens() map[string]string {
+func (s *Session) tokens(maker *maker) map[string]string {
 	tokens := map[string]string{}
 	note := func(name, value string, isCookie bool) {
 		walk(name, value, false, func(key, text string, isMember bool) {
@@ -173,10 +174,10 @@ func (s *Session) tokens() map[string]string {
 			if namesUser(key) || !isCookie && !isNamed {
 				return
 			}
-			findSecrets(key, text, func(secret string) {
+			maker.findSecrets(key, text, func(secret string) {
 				// An application has the words of an item's own name from elsewhere, as it has its id.
 				if (secret == text || isCookie && len(secret) >= 2*minSecretBytes) && !(isMember && strings.Contains(name[:min(len(name), 256)], secret)) {
-					tokens[secret] = s.standIn(secret)
+					tokens[secret] = maker.standIn(secret)
 				}
 			})
 		})
@@ -218,8 +219,26 @@ func (s *Session) digits(text string, n int) []byte {
 // A short secret gets a stand-in of minStandInBytes, so that no other text is taken for that.
 const minStandInBytes = 12
 
+// A maker works out each stand-in once. Several rules find the same secret, and its spellings share their pieces.
+type maker struct {
+	*Session
+	finder
+	known map[string]string
+}
+
+func (s *Session) newMaker() *maker { return &maker{s, finder{}, map[string]string{}} }
+
 // standIn has the secret's length and dashes, and passes for a number, hexadecimal, base64 or a UUID.
-func (s *Session) standIn(secret string) string {
+func (s *maker) standIn(secret string) string {
+	standIn, ok := s.known[secret]
+	if !ok {
+		standIn = s.derive(secret)
+		s.known[secret] = standIn
+	}
+	return standIn
+}
+
+func (s *maker) derive(secret string) string {
 	if isNumber(secret) || len(secret) < minSecretBytes {
 		length := len(secret)
 		if length < minSecretBytes {

@@ -93,17 +93,35 @@ func unescaped(value string) string {
 	return cmp.Or(plain, value)
 }
 
+// A finder has the secrets of each text that it has searched. Four rules ask for those, and a search takes 0.5 s for a megabyte.
+type finder map[searched][]string
+
+type searched struct {
+	text  string
+	named bool // as a secret
+}
+
 // findSecrets finds the words that look like secrets, or are named so.
-func findSecrets(name, value string, found func(string)) {
+func (f finder) findSecrets(name, value string, found func(string)) {
 	walk(name, value, false, func(name, value string, _ bool) {
-		named := len(value) >= minSecretBytes && namesSecret(name[max(0, len(name)-16):])
-		findBase64(value, named, found)
-		for _, m := range word.FindAllStringSubmatch(value, -1) {
-			if signature, other := m[1], m[2]; len(signature) >= minSecretBytes || other != "" && !isDate(other) && (named || isRandom(other)) {
-				found(signature + other)
-			}
+		key := searched{value, len(value) >= minSecretBytes && namesSecret(name[max(0, len(name)-16):])}
+		if _, known := f[key]; !known {
+			f[key] = secretsIn(key.text, key.named)
+		}
+		for _, secret := range f[key] {
+			found(secret)
 		}
 	})
+}
+
+func secretsIn(text string, named bool) (secrets []string) {
+	findBase64(text, named, func(secret string) { secrets = append(secrets, secret) })
+	for _, m := range word.FindAllStringSubmatch(text, -1) {
+		if signature, other := m[1], m[2]; len(signature) >= minSecretBytes || other != "" && !isDate(other) && (named || isRandom(other)) {
+			secrets = append(secrets, signature+other)
+		}
+	}
+	return secrets
 }
 
 // decode reads a text that is an object, a list or a string in JSON.
@@ -171,7 +189,7 @@ var isAnswer = regexp.MustCompile(`^(?i:accept(ed)?|agreed?|allow(ed)?|granted|d
 
 // findCredentials finds the secrets that are long and have telling names, so that they are the user's wherever a site repeats them.
 // A short word is one only if it is the longest of its value. Another may be the user's name, which is in many a URL.
-func findCredentials(name, value string, found func(string)) {
+func (f finder) findCredentials(name, value string, found func(string)) {
 	walk(name, value, false, func(name, value string, _ bool) {
 		name = name[max(0, len(name)-64):]
 		if !namesCredential(name) || strings.HasPrefix(unescaped(value), "/") || strings.Contains(unescaped(value), "://") {
@@ -179,7 +197,7 @@ func findCredentials(name, value string, found func(string)) {
 		}
 		var secrets []string
 		longest := 0
-		findSecrets(name, value, func(secret string) { secrets, longest = append(secrets, secret), max(longest, len(secret)) })
+		f.findSecrets(name, value, func(secret string) { secrets, longest = append(secrets, secret), max(longest, len(secret)) })
 		for _, secret := range secrets {
 			if len(secret) >= 2*minSecretBytes || isRandom(secret) && len(secret) == longest && !namesUser(name) {
 				found(secret)
