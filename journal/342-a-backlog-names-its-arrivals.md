@@ -16,7 +16,7 @@ Only the chosen one was built.
 
 ## The design
 `Backlog.arrivals` has the last 128 crawls that were moved in after their end. A crawl that leaves is struck out.
-A run searches them when it searches its own earlier runs, which is until one of its runs has the backlog's present mark. Each seed takes the pages at its own registered domain, if they lie in the scope. So a watch of 1,000 outlets reads each page about once.
+A run searches them when it searches its own earlier runs, which is until one of its runs has the backlog's present mark. Seeds take the pages at their own registered domain, if those lie in the scope. At first each seed of a domain read them all: see [3095](bugs/3095-each-seed-searches-a-moved-crawl.md).
 What the run has no room for goes into the backlog, as after any other search.
 
 A moved crawl's retries are not named. We did not check that a retry is always as signed-in as its crawl, and a signed-in crawl's links must not reach a plain watch.

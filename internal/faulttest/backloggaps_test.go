@@ -255,6 +255,19 @@ func TestAWatchGetsWhatACrawlOfOtherSeedsHadLeftPendingBeforeItWasMovedIn(t *tes
 	}
 }
 
+func TestAWatchOfASeedListGetsWhatACrawlHadLeftPendingBeforeItWasMovedIn(t *testing.T) {
+	t.Parallel()
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		o, c := n.cutAtArchive("")
+		n.move(c, "news")
+		var list struct{ ID string }
+		n.call("POST /v1/seed-lists", n.open(smallOutlet()).url("/")+"\n"+o.url("/")+"\n", &list)
+		n.call("POST /v1/crawls", fmt.Sprintf(`{"seed_list": %q, "collection": "news", %s}`, list.ID, onlyNew), &c)
+		n.ended(c)
+		n.wantAskedFor(o, "/story/20", true)
+	})
+}
+
 func TestAWatchTakesNothingFromACrawlThatHasLeftAgainOrLiesOutsideItsScope(t *testing.T) {
 	t.Parallel()
 	for name, then := range map[string]func(n *newsroom, c api.Crawl) (scope string){

@@ -29,6 +29,7 @@ type listedCrawls struct {
 
 	located  sync.Once
 	arrivals map[string]int64 // as in wire.Backlog
+	shares   arrivalShares
 }
 
 // arrivals returns the crawls that were moved in after their end.

@@ -46,8 +46,11 @@ func (s *sifter) searchUnlisted(seed crawl.Entry, recent []collection.Capture) {
 		unlisted, done = s.unlistedAmong(s.earlierRuns(seed, maxUnlistedRuns, true))
 	}
 	var arrivals map[string]int64
-	if !done {
-		arrivals = s.arrivals()
+	var share func(page string) bool
+	if !done && len(s.arrivals()) > 0 {
+		if share = s.listed.shares.of(seed, s.terms.Scope); share != nil {
+			arrivals = s.arrivals()
+		}
 	}
 	if len(unlisted)+len(arrivals) == 0 {
 		return
@@ -87,12 +90,12 @@ func (s *sifter) searchUnlisted(seed crawl.Entry, recent []collection.Capture) {
 	}
 	for _, id := range slices.Backward(slices.Sorted(maps.Keys(arrivals))) {
 		later := slices.DeleteFunc(slices.Clone(recent), func(c collection.Capture) bool { return c.Time.UnixNano() < arrivals[id] })
-		q.searchArrival(id, len(later))
+		q.searchArrival(id, share, len(later))
 	}
 }
 
-// searchArrival takes up what a crawl that was moved in has left at the seed's domain, and within the scope. It counts as a run before so many others.
-func (q *unlistedSearch) searchArrival(id string, runsSince int) {
+// searchArrival takes up what a crawl that was moved in has left on the seed's share of its pages. It counts as a run before so many others.
+func (q *unlistedSearch) searchArrival(id string, share func(page string) bool, runsSince int) {
 	run := q.open(q.seed, id)
 	if run == nil {
 		return
@@ -100,7 +103,7 @@ func (q *unlistedSearch) searchArrival(id string, runsSince int) {
 	within := func(rows []string) []string {
 		return slices.DeleteFunc(slices.Clone(rows), func(row string) bool {
 			e := index.Decode(row)
-			return !q.terms.Scope.Covers(archive.PageOf(&e))
+			return !share(archive.PageOf(&e))
 		})
 	}
 	beside := run.Beside(q.seed.URL)
