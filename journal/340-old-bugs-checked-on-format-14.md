@@ -36,7 +36,7 @@ Four scripts reported their bug on the crowded cores, and were right with more r
 
 Two others had been started in the wrong folder, and the rest had no verdict at first. `known/dead_address_holds_crawl.py` failed its control twice, so we ran it with three programs side by side. Its crawl took 198 s at 76ead242, 197 s in format 13 and 173 s at 03be3bf6.
 
-A crawl with a session of 200 KB was answered after 4.7 s, where 76ead242 took 0.2 s. That was one run each on crowded cores. The coordinator now works out which of its values scripts can read, and the tenant pays for that time.
+A crawl with a session of 200 KB was answered after 4.7 s, where 76ead242 took 0.2 s. That was one run each on crowded cores. The coordinator now works out which of its values scripts can read, and the tenant pays for that time: see [3097](bugs/3097-large-session-slows-the-submit.md).
 
 ## Random sites and watches, among faults
 The runs with an adapted judge or restore were at 03be3bf6.
@@ -48,6 +48,6 @@ The runs with an adapted judge or restore were at 03be3bf6.
 | `whole.py` | 3401 | 169 | 17 | No page or embed is lacking. 23 complaints are of three kinds: see below |
 | `whole.py`, adapted | 3404 | 64 | 11 | No page is lacking. One call had no answer for 100 s, in which all nodes were killed three times |
 | `whole.py`, adapted | 3405 | 338 | 16 | 5 linked pictures are lacking. Only pages outside the scope link to them, so the adaptation was wrong |
-| `whole.py`, adapted again | 3405 | 355 | 17 | No page is lacking. One crawl and its retry saved a picture that only a frame of the seed links to, on another host. We did not trace that |
+| `whole.py`, adapted again | 3405 | 355 | 17 | No page is lacking. One crawl and its retry saved a picture that only a frame of the seed links to, on another host. That is [3096](bugs/3096-files-of-a-strangers-frame.md) |
 
 `whole.py` predates three rules. A crawl saves linked files outside its scope, an excluded seed of a list has a failure's record, and a redirect's target does not count against a host's limit. The adapted copy allows those, and also demands the linked files. Nobody else has checked that copy.

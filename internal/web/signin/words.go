@@ -93,7 +93,7 @@ func unescaped(value string) string {
 	return cmp.Or(plain, value)
 }
 
-// A finder has the secrets of each text that it has searched. Four rules ask for those, and a search takes 0.5 s for a megabyte.
+// A finder has the secrets of each text that it has searched. Four rules ask for those, and the patterns are slow on long texts.
 type finder map[searched][]string
 
 type searched struct {
