@@ -100,7 +100,15 @@ func (s *Scope) IsOwnPage(e Entry) bool {
 	if s.covers([]byte(e.URL)) || e.Details.Get(Listed) != "" {
 		return true
 	}
-	return strings.Count(e.Path, string(HopEmbed)) == 1 && e.Via != "" && weburl.Host(e.Via) == weburl.Host(e.URL)
+	return strings.Count(e.Path, string(HopEmbed)) == 1 && e.Via != "" && weburl.Host(e.Via) == weburl.Host(e.URL) && !e.Details.Has(Stranger)
+}
+
+// markStranger marks a redirect whose target would pass for an embed at its page's host, since its Via is the URL that has redirected.
+func (s *Scope) markStranger(from Entry, link Link) Link {
+	if link.Hop == HopRedirect && string(weburl.HostBytes(link.URL)) == weburl.Host(from.URL) && from.IsEmbed() && !s.IsOwnPage(from) {
+		link.Details = link.Details.WithFlag(Stranger)
+	}
+	return link
 }
 
 // FromOutside returns the form in which a link that no seed covers is followed all the same, and whether there is one.

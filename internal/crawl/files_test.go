@@ -1,8 +1,11 @@
 package crawl
 
 import (
+	"errors"
 	"strings"
 	"testing"
+
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 const (
@@ -28,6 +31,27 @@ func TestOnlyLinksToFilesLeaveTheScope(t *testing.T) {
 	wantLinks(t, scope, page.Child("http://c.test/advert", HopEmbed), filesElsewhere, SkipScope)
 	wantLinks(t, scope, page.Child("http://a.test/frame", HopEmbed), filesElsewhere, "")
 	wantLinks(t, todaysScope(t, page.URL, func(r *ScopeRules) { r.MaxDepth = new(0) }), page, filesElsewhere, SkipDepth)
+}
+
+func TestAFrameThatRedirectsWithinItsHostIsAsMuchTheCrawlsOwnAsBefore(t *testing.T) {
+	scope, page := todaysScope(t, "http://a.test/news/", func(r *ScopeRules) { r.Kind = ScopePrefix }), Entry{URL: "http://a.test/news/"}
+	for url, want := range map[string]Skip{"http://a.test/frame": "", "http://c.test/advert": SkipScope} {
+		frame := page.Child(url, HopEmbed)
+		for range 2 {
+			link, _ := scope.Admit(frame, Link{URL: []byte(frame.URL + "/on"), Hop: HopRedirect})
+			frame = frame.Follow(link)
+			wantLinks(t, scope, frame, filesElsewhere, want)
+		}
+	}
+}
+
+func TestAnotherSitesFrameBringsNoLinkedFilesWhenItIsReadAgain(t *testing.T) {
+	record := Entry{URL: "http://c.test/advert/on", Via: "http://c.test/advert", Path: "ER"}
+	var breach error
+	if _, skip := todaysScope(t, "http://a.test/", nil).Admit(record, Link{URL: []byte("http://b.test/a.pdf"), Hop: HopLink}); skip != SkipScope {
+		breach = errors.New("the frame's file is fetched")
+	}
+	knownbug.Shows(t, "3096", breach)
 }
 
 func TestACrawlFromBeforeLinkedFilesLeavesThemOutAndSaysSo(t *testing.T) {

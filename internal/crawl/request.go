@@ -71,6 +71,7 @@ const (
 	NoAction    Flag = 56 // its URL is named like an action, but its label is that of a record
 	Scout       Flag = 26 // it goes ahead of its host's other links: see package novelty
 	Due         Flag = 65 // likewise, as a link to a file that has waited its turn once: see package frontier
+	Stranger    Flag = 88 // an embed that is none of the crawl's own pages has redirected to it, within its host
 	Followed    Flag = 97 // that crawl has followed all of its links that it wanted
 )
 

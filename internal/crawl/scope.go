@@ -192,7 +192,7 @@ func (s *Scope) judge(from Entry, link Link) (Link, Skip) {
 		if skip := s.checkWay(from, link); skip != "" {
 			return link, skip
 		}
-		return s.askLists(from, link), ""
+		return s.askLists(from, s.markStranger(from, link)), ""
 	}
 	if s.mayBeListed(from, url, hop) {
 		switch s.checkWay(from, link) {
