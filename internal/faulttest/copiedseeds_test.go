@@ -2,6 +2,7 @@ package faulttest
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -44,5 +45,24 @@ func TestACrawlGivesBackAllItsSeedsBeforeAndAfterItsListIsDeleted(t *testing.T) 
 			n.Fatal("the lists are still stored")
 		}
 		wantAll("in the end")
+	})
+}
+
+func TestASeedThatNothingHasServedComesBackAsItWasGiven(t *testing.T) {
+	t.Parallel()
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		o, mute := n.open(smallOutlet()), n.open(outlet{raw: func(*http.Request) string { return "nonsense" }})
+		seeds := []string{o.url("/"), mute.host + "/", "https://" + o.host + "/story/1"}
+		var list struct{ ID string }
+		n.call("POST /v1/seed-lists", strings.Join(seeds, "\n"), &list)
+		var c api.Crawl
+		n.call("POST /v1/crawls", fmt.Sprintf(`{"seed_list": %q, "scope": {"kind": "page"}}`, list.ID), &c)
+		n.call("DELETE /v1/seed-lists/"+list.ID, "", nil)
+		n.ended(c)
+		n.await("its list is gone", func() bool { return n.storedBytes(store.SeedsPrefix) == 0 })
+		got := strings.Fields(n.ask(&n.api, "GET /v1/crawls/"+c.ID+"/seeds", "").Body.String())
+		if !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(seeds))) {
+			n.Errorf("the seeds are %q", got)
+		}
 	})
 }

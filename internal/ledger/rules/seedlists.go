@@ -108,6 +108,11 @@ func usable(list *wire.SeedListRecord, tenant string) bool {
 // Has reports whether the objects of a list must be kept.
 func (s *SeedLists) Has(id string) bool { return s.byID[id] != nil }
 
+// Kept returns those of a crawl's lists that can still be read.
+func (s *SeedLists) Kept(lists []*wire.SeedListRef) []*wire.SeedListRef {
+	return slices.DeleteFunc(slices.Clone(lists), func(list *wire.SeedListRef) bool { return !s.Has(list.Id) })
+}
+
 func (s *SeedLists) listed(id string) *wire.SeedListRecord { return s.byID[id] }
 
 // seedList returns a list on which the decision now depends, or nil.

@@ -125,6 +125,24 @@ func Decode(part []byte) ([]string, error) {
 	return strings.Split(strings.TrimSuffix(string(text), "\n"), "\n"), nil
 }
 
+// Each calls see with the first n seeds of a list.
+func Each(ctx context.Context, objects store.Store, id string, n int64, see func(string) error) error {
+	for first := int64(0); first < n; {
+		part, err := Read(ctx, objects, id, first)
+		if err != nil {
+			return err
+		}
+		seeds, err := Decode(part)
+		for i := 0; err == nil && i < len(seeds) && first < n; i, first = i+1, first+1 {
+			err = see(seeds[i])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // IDs returns the lists of which the store has any part.
 func IDs(ctx context.Context, objects store.Store) (ids []string, _ error) {
 	for object, err := range objects.List(ctx, prefix, "") {

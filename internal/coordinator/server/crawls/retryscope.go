@@ -1,6 +1,6 @@
 package crawls
 
-// This file finds a retry's scope in the old crawl's archive. The lists that that crawl had are gone by now.
+// This file finds a retry's scope in the old crawl's archive. The lists that that crawl had may be gone by now.
 
 import (
 	"bufio"
@@ -14,6 +14,9 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/seedfile"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/store/seedlist"
 )
 
 // maxKnownKeyBytes bounds what eachSeedBeyond remembers. A seed that it yields twice does no harm.
@@ -88,18 +91,51 @@ func (p *retryPlan) writeScope(ctx context.Context, w io.Writer) error {
 // eachSeedBeyond calls see with the users' seeds, and their targets, that a scope does not cover.
 func (p *retryPlan) eachSeedBeyond(ctx context.Context, scope *crawl.Scope, see func(crawl.Entry) error) error {
 	keys, keyBytes := map[string]bool{}, 0
+	seeIfNew := func(way crawl.Entry) error {
+		key := scope.SeedKey(way.URL)
+		if keys[key] || scope.Covers(way.URL) {
+			return nil
+		}
+		if keyBytes += len(key); keyBytes > maxKnownKeyBytes {
+			keys, keyBytes = map[string]bool{}, 0
+		}
+		keys[key] = way.Path == ""
+		return see(way)
+	}
 	for _, c := range p.crawls {
 		err := p.server.cfg.Exports.EachSeed(ctx, p.archiveOf(c), func(e *index.Entry) error {
 			way := e.Way()
-			key := scope.SeedKey(way.URL)
-			if !c.Spec.Retry.WasSeed(way) || keys[key] || scope.Covers(way.URL) {
+			if !c.Spec.Retry.WasSeed(way) {
 				return nil
 			}
-			if keyBytes += len(key); keyBytes > maxKnownKeyBytes {
-				keys, keyBytes = map[string]bool{}, 0
+			way.Via = strings.Clone(e.Via)
+			return seeIfNew(way)
+		})
+		if err == nil && !c.Spec.IsRetry() && mayLackSeeds(c) {
+			err = p.eachListed(ctx, c, seeIfNew)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// mayLackSeeds is false if a crawl's archive has a record of each of its seeds.
+func mayLackSeeds(c ledger.Crawl) bool {
+	at := c.Head.GetPosition()
+	return at.GetSeedsRead() < c.SeedCount() || at.GetDiscovered() > at.GetSaved()+at.GetFailed() ||
+		at.GetSkips()[string(crawl.StopBytes)]+at.GetSkips()[string(crawl.StopSeconds)] > 0
+}
+
+// eachListed calls see with the seeds in those of a crawl's lists that still exist.
+func (p *retryPlan) eachListed(ctx context.Context, c ledger.Crawl, see func(crawl.Entry) error) error {
+	for _, list := range ledger.Ask(p.server.cfg.Ledger, (*rules.SeedLists).Kept, c.Record.Lists) {
+		err := seedlist.Each(ctx, p.server.cfg.Store, list.Id, list.Seeds, func(seed string) error {
+			if url, err := crawl.ParseSeed(seed); err == nil {
+				return see(crawl.Entry{URL: url})
 			}
-			keys[key], way.Via = way.Path == "", strings.Clone(e.Via)
-			return see(way)
+			return nil
 		})
 		if err != nil {
 			return err

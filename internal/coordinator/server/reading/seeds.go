@@ -11,6 +11,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
+	"github.com/harborlight/fairshare/internal/archive/export"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -53,7 +54,7 @@ func (s *Service) downloadSeeds(ctx context.Context, caller httpapi.Caller, in *
 
 // eachSeed takes each seed from the crawl's settings or its lists. It reads the archive only for those whose lists are gone.
 func (s *Service) eachSeed(ctx context.Context, caller httpapi.Caller, c ledger.Crawl, see func(string) error) error {
-	lists := slices.DeleteFunc(slices.Clone(c.Record.Lists), func(list *wire.SeedListRef) bool { return !ledger.Ask(s.cfg.Ledger, (*rules.SeedLists).Has, list.Id) })
+	lists := ledger.Ask(s.cfg.Ledger, (*rules.SeedLists).Kept, c.Record.Lists)
 	given := c.Spec.Seeds
 	if len(lists) > 0 && lists[0].First == 0 { // The settings then repeat the list's first seed.
 		given = nil
@@ -67,7 +68,7 @@ func (s *Service) eachSeed(ctx context.Context, caller httpapi.Caller, c ledger.
 	count, known := c.SeedCount(), int64(len(given))
 	for _, list := range lists {
 		n := min(list.Seeds, count-list.First) // A retry's list goes on with its scope.
-		if err := s.eachListed(ctx, list.Id, n, see); err != nil {
+		if err := seedlist.Each(ctx, s.cfg.Store, list.Id, n, see); err != nil {
 			return err
 		}
 		known += n
@@ -75,31 +76,31 @@ func (s *Service) eachSeed(ctx context.Context, caller httpapi.Caller, c ledger.
 	if known >= count {
 		return nil
 	}
-	return s.cfg.Exports.EachSeed(ctx, s.ExportableOf(c, s.Manifests(caller, c.ID)), func(e *index.Entry) error {
+	archive := s.ExportableOf(c, s.Manifests(caller, c.ID))
+	twinned, err := s.seedsWithTwins(ctx, archive)
+	if err != nil {
+		return err
+	}
+	return s.cfg.Exports.EachSeed(ctx, archive, func(e *index.Entry) error {
 		isListed := slices.ContainsFunc(lists, func(list *wire.SeedListRef) bool { return list.First <= e.Seed && e.Seed < list.First+list.Seeds })
 		if e.Hops != "" || e.IsRobots() || e.Seed < int64(len(given)) || isListed {
 			return nil
-		} else if e.Failure == string(crawl.FailScheme) { // It was given without a scheme, and only so does it work.
+		} else if _, hasTwin := slices.BinarySearch(twinned, e.Seed); e.Failure == string(crawl.FailScheme) || hasTwin && e.Failure != "" { // It was given without a scheme.
 			return see(strings.TrimPrefix(e.URL, "https://"))
 		}
 		return see(e.URL)
 	})
 }
 
-// eachListed calls see with the first n seeds of a list.
-func (s *Service) eachListed(ctx context.Context, id string, n int64, see func(string) error) error {
-	for first := int64(0); first < n; {
-		part, err := seedlist.Read(ctx, s.cfg.Store, id, first)
-		if err != nil {
-			return err
+// seedsWithTwins returns the sorted numbers of the seeds from which a crawl went on to the same URL by http.
+// Such a seed was given without a scheme, unless it answered with that redirect.
+func (s *Service) seedsWithTwins(ctx context.Context, archive export.Crawl) (seeds []int64, _ error) {
+	err := s.cfg.Exports.EachSeed(ctx, archive, func(e *index.Entry) error {
+		if rest, isPlain := strings.CutPrefix(e.URL, "http:"); isPlain && e.Hops == string(crawl.HopRedirect) && e.Via == "https:"+rest {
+			seeds = append(seeds, e.Seed)
 		}
-		seeds, err := seedlist.Decode(part)
-		for i := 0; err == nil && i < len(seeds) && first < n; i, first = i+1, first+1 {
-			err = see(seeds[i])
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+		return nil
+	})
+	slices.Sort(seeds)
+	return seeds, err
 }
