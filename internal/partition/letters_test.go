@@ -227,3 +227,30 @@ func TestMaxPagesSavesNoPageAsTheRedirectToItsCheckInAnotherPart(t *testing.T) {
 		}
 	})
 }
+
+// The redirect's target is in its own part, and must leave the last page to the other part's picture.
+func TestAHeldRedirectLeavesTheLastPageToAnotherPartsEmbed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDividedBench(t, rand.New(rand.NewPCG(1, 1)), 2, func(s *crawl.Spec) {
+			s.Seeds, s.Limits.MaxPages = []string{homePage}, new(int64(2))
+			s.Politeness.Robots, s.Politeness.DelayMS = crawl.RobotsIgnore, 10_000
+		})
+		d.start()
+		moved, began := "http://"+d.elsewhereThan(homePage)+"/", time.Now()
+		d.spec.Seeds = append(d.spec.Seeds, moved)
+		d.site = func(b *bench, terms *Terms, task *wire.Task) *wire.Result {
+			switch task.Url {
+			case homePage:
+				return search(terms, EntryOf(task), []edge{{homePage + "logo.png", crawl.HopEmbed}})
+			case moved:
+				return redirectIn(b, terms, task, 302, moved+"new")
+			}
+			return &wire.Result{Status: 200}
+		}
+		d.start()
+		d.run(nil)
+		if archived := d.archived(); len(archived) != 2 || archived[homePage+"logo.png"] != 1 || time.Since(began) >= maxRedirectWait {
+			t.Errorf("after %v it has saved %v", time.Since(began), archived)
+		}
+	})
+}

@@ -37,17 +37,21 @@ func (p *chains) lacksRoom(t *task, r *heldRedirect) bool {
 	return true
 }
 
-// roomToLend returns how many held redirects leave their room to other partitions while pages are short, since their targets may lack it.
-// Of those that still wait, half do so for each shortFor in which no letter is answered.
+// roomToLend returns how many held redirects leave their room to other partitions while pages are short. Their targets may lack it there,
+// or may wait here for embeds that lack it there. Of those that still wait, half do so for each shortFor in which no letter is answered.
+// Without letters, that time counts from when a target last got nearer.
 func (s *redirects) roomToLend(now time.Time) int64 {
-	if len(s.sent) == 0 {
-		return 0
-	}
 	var waiting int64
+	var progress time.Time
 	for _, r := range s.held {
 		if !r.unlikely && s.isAwaited(r.awaits) {
-			waiting++
+			if waiting++; s.awaited[r.awaits].since.After(progress) {
+				progress = s.awaited[r.awaits].since
+			}
 		}
 	}
-	return waiting - waiting>>max(now.Sub(s.lastAnswer)/shortFor, 0)
+	if len(s.sent) > 0 {
+		progress = s.lastAnswer
+	}
+	return waiting - waiting>>max(now.Sub(progress)/shortFor, 0)
 }
