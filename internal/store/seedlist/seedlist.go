@@ -27,9 +27,15 @@ import (
 
 const (
 	prefix      = store.SeedsPrefix
-	partBytes   = 128 << 10 // of text, and then the rest of a line
-	partsAtOnce = 8         // that one list has on their way to the store
+	partsAtOnce = 8 // that one list has on their way to the store
+
+	// A part has from partBytes to maxPartBytes of text, and then the rest of a line.
+	partBytes, maxPartBytes = 128 << 10, 2 << 20
 )
+
+// partSize grows with the text before the part. A crawl follows no link until it has read its lists, one part after another,
+// and each part of a divided crawl reads them all. So 20 million seeds must not take 10,000 calls to the store.
+func partSize(textBefore int) int { return min(max(textBefore/64, partBytes), maxPartBytes) }
 
 func folder(id string) string                { return prefix + id + "/" }
 func partName(id string, first int64) string { return fmt.Sprintf("%s%08d.gz", folder(id), first) }
@@ -55,6 +61,7 @@ func Write(ctx context.Context, objects store.Store, id string, text io.Reader, 
 		list          Summary
 		part          []byte
 		first         int64
+		textBefore    int
 		urls, domains distinct
 	)
 	packer, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // the level is valid
@@ -70,7 +77,7 @@ func Write(ctx context.Context, objects store.Store, id string, text io.Reader, 
 			return store.Write(ctx, objects, name, packed.Bytes())
 		})
 		list.Bytes += int64(packed.Len())
-		part, first = part[:0], list.Seeds
+		part, first, textBefore = part[:0], list.Seeds, textBefore+len(part)
 	}
 	file := seedfile.NewReader(text)
 	if _, known := text.(Archived); known {
@@ -91,7 +98,7 @@ func Write(ctx context.Context, objects store.Store, id string, text io.Reader, 
 		urls.add(func() string { return crawl.SeedEntry(url, 0).URL })
 		domains.add(func() string { return crawl.RegisteredDomain(weburl.Host(url)) })
 		part = append(append(part, url...), '\n')
-		if len(part) >= partBytes {
+		if len(part) >= partSize(textBefore) {
 			endPart()
 		}
 	}
@@ -109,7 +116,7 @@ func Read(ctx context.Context, objects store.Store, id string, first int64) ([]b
 		return nil, err
 	}
 	defer r.Close()
-	return io.ReadAll(io.LimitReader(r, 2*partBytes))
+	return io.ReadAll(io.LimitReader(r, 2*maxPartBytes))
 }
 
 // Decode returns the seeds of a part, of which there is at least one, unless its checksum is wrong.
