@@ -182,7 +182,17 @@ func (f *Frontier) enqueue(item *Item) {
 	f.window.waiting++
 	if first && (!f.spilled || f.hasRoom()) {
 		f.activate(h)
+	} else if entered := h.entered; f.mayResume(h) {
+		f.activate(h)
+		h.entered = entered
 	}
+}
+
+// mayResume reports whether a host that has run out of URLs may go on with its stay, now that their links have come. Otherwise each lap would
+// fetch one level of its pages, and pay again for its address, its robots.txt and its claim. Only a divided crawl is fast enough for the gate to mind that.
+func (f *Frontier) mayResume(h *host) bool {
+	limit := f.budget.windowHosts(f.cfg.Part)
+	return f.cfg.Part != nil && h.whole && h.served && h.isReal() && f.window.hosts < limit+limit/8 && time.Since(h.entered) < servedStay
 }
 
 // activate brings h into the window. Its record must count all its URLs.
