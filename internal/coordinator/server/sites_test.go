@@ -46,6 +46,9 @@ func TestATableChangesOnlyWhatDiffers(t *testing.T) {
 	_, _, owner := startWithCollection(t)
 	const table = "Seed URL,Title,Seed Type,Frequency,Group\nhttp://www.b.test/news/,Bee,Standard,One-Time,x\nhttp://a.test/,=Ay,One Page,One-Time,x\nhttp://c.test/,,,,\n"
 	owner.want(200, "PUT "+allSites+"?preview=true", table).has(t, `{"preview": true, "added": 3}`)
+	for _, query := range []string{"?preview=", "?preview", "?others="} {
+		owner.want(422, "PUT "+allSites+query, table)
+	}
 	owner.want(200, "GET "+allSites, "").has(t, `{"sites": [], "total": 0, "next": null}`)
 	owner.want(200, "PUT "+allSites, table).has(t, `{"preview": false, "added": 3, "notes": ["These columns mean nothing here, and were passed over: \"Group\"."]}`)
 	bee := owner.siteAt("http://www.b.test/news/")

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"maps"
+	"net/http"
 	"net/url"
 	"reflect"
 	"slices"
@@ -14,7 +15,7 @@ import (
 // WASAPI is left out: its clients are written for several servers, and send what any of those knows.
 func (router *Router) checkParameters(ctx huma.Context, next func(huma.Context)) {
 	if op := ctx.Operation(); strings.HasPrefix(op.Path, "/v1/") {
-		if err := checkQuery(ctx.URL().RawQuery, op.Parameters); err != nil {
+		if err := checkQuery(ctx.URL().RawQuery, op); err != nil {
 			router.refuse(ctx, err)
 			return
 		}
@@ -22,7 +23,7 @@ func (router *Router) checkParameters(ctx huma.Context, next func(huma.Context))
 	next(ctx)
 }
 
-func checkQuery(raw string, parameters []*huma.Param) error {
+func checkQuery(raw string, op *huma.Operation) error {
 	if raw == "" {
 		return nil
 	}
@@ -31,7 +32,7 @@ func checkQuery(raw string, parameters []*huma.Param) error {
 		return Invalid("query", "%.100v; percent-encode each value", err)
 	}
 	isList := map[string]bool{}
-	for _, p := range parameters {
+	for _, p := range op.Parameters {
 		if p.In == "query" {
 			isList[p.Name] = p.Schema.Type == huma.TypeArray
 		}
@@ -44,6 +45,8 @@ func checkQuery(raw string, parameters []*huma.Param) error {
 			return Invalid("query."+name, "this call takes only %s", strings.Join(slices.Sorted(maps.Keys(isList)), ", "))
 		case !list && len(slices.Compact(query[name])) > 1:
 			return Invalid("query."+name, "it can have only one value")
+		case op.Method == http.MethodPut && query.Get(name) == "": // It would get its default, and "?preview" would replace what is stored.
+			return Invalid("query."+name, "give it a value, or leave it out")
 		}
 	}
 	return nil
