@@ -17,6 +17,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // A parcel is a collection's download, as a replay tool sees it.
@@ -232,6 +233,36 @@ func TestACollectionsDownloadHasTheOriginalsOfImportsThatHaveLeft(t *testing.T) 
 				originals.ID = ""
 			}
 		}
+	})
+}
+
+func TestACollectionsDownloadReplaysThePatchOfAPictureThatWasFirstMetAsALink(t *testing.T) {
+	t.Parallel()
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		o := n.open(outlet{})
+		n.edit(func() {
+			o.special = map[string][2]string{
+				"/":        {"text/html", `<a href=/big.png></a><a href=/picture></a><a href=/gallery></a>`},
+				"/gallery": {"text/html", `<img src=/big.png><img src=/picture>`},
+			}
+			o.broken["/big.png"], o.broken["/picture"], o.broken["/gallery"] = http.StatusNotFound, http.StatusNotFound, http.StatusNotFound
+		})
+		n.crawl(o, `"scope": {"kind": "host"}`)
+		nextSecond()
+		n.edit(func() { clear(o.broken) })
+		n.crawl(o, `"scope": {"kind": "host"}`)
+		p := n.downloadNews("")
+		if got := p.bodies[o.url("/big.png")]; len(got) != 1 || !strings.Contains(got[0], "HTTP/1.1 200") || !strings.Contains(p.warc, "HTTP/1.1 404") {
+			n.Errorf("the index has these captures of the picture: %q", got)
+		}
+		if got := p.bodies[o.url("/gallery")]; len(got) != 2 {
+			n.Errorf("the index should have a page's 404 too, and has %q", got)
+		}
+		var breach error
+		if got := p.bodies[o.url("/picture")]; len(got) != 1 {
+			breach = fmt.Errorf("the index has %d captures of a picture whose URL is not named like a file", len(got))
+		}
+		knownbug.Shows(t, "3111", breach)
 	})
 }
 

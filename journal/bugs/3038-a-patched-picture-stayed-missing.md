@@ -10,6 +10,6 @@ Status: mended
 
 **Fix.** A request that a replayed page makes for a file counts as one for an embed. A reader who opens the link still gets the 404 of that time.
 
-**Cost.** The collection's WACZ still has the 404 in its index, beside the patch.
+**Cost.** None. For the collection's WACZ, see [3111](3111-a-download-keeps-the-error-of-a-linked-embed.md).
 
 **Test.** `TestAPageGetsThePatchOfAPictureThatWasFirstMetAsALink`, in `internal/coordinator/public`.

@@ -212,7 +212,7 @@ func (s *selected) eachURL(j job, from string, see func([]index.Row) bool) error
 func captureBytes(c *collection.Capture) int { return 800 + 3*len(c.Key) }
 
 // isBad reports whether replay would rather show a better capture, as it does for a style sheet that a retry has saved.
-func isBad(e *index.Entry) bool { return e.NeedsRetry() || e.IsEmbed() && e.IsError() }
+func isBad(e *index.Entry) bool { return e.NeedsRetry() || e.IsError() && mayBeEmbedded(e) }
 
 // borrowAll returns the sorted rows of one URL's captures and of their originals, with each record once.
 // A replay tool takes the capture that is nearest in time, so a bad capture gets no line in the index where our own replay would show a good one.
