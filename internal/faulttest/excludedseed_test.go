@@ -39,26 +39,29 @@ func TestARetryKeepsAHostWhoseOnlyListedSeedWasExcluded(t *testing.T) {
 	})
 }
 
-func TestARetryKeepsAHostWhoseListedSeedTheCrawlNeverCameTo(t *testing.T) {
+func TestARetryKeepsAFolderWhoseListedSeedTheCrawlNeverCameTo(t *testing.T) {
 	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
-		o, other, stranger := n.openWithSection(0), n.open(outlet{articles: 3, latency: 20 * second}), n.openWithSection(0)
-		n.links(o, "/section", other.url("/story/2"), stranger.url("/story/2"))
-		n.edit(func() { o.broken = map[string]int{"/section": 403} })
-		var list struct{ ID string }
-		n.call("POST /v1/seed-lists", o.url("/section")+"\n"+other.url("/story/1")+"\n", &list)
-		var c, retry api.Crawl
-		n.call("POST /v1/crawls", fmt.Sprintf(`{"seed_list": %q, "scope": {"kind": "host"}}`, list.ID), &c)
-		n.await("it has saved the error", func() bool { n.call("GET /v1/crawls/"+c.ID, "", &c); return c.Progress.Saved > 0 })
-		n.call("POST /v1/crawls/"+c.ID+"/cancel", "", nil)
-		if c = n.ended(c); c.Progress.Saved != 1 || c.Progress.Failed != 0 {
-			n.Fatalf("it ended at %+v", c.Progress)
+		o, slow := n.openWithSection(0), n.open(outlet{latency: 20 * second})
+		n.links(o, "/section", slow.url("/folder99/more"), slow.url("/unlisted/more"))
+		n.edit(func() { o.broken = map[string]int{"/section": 404} })
+		seeds := o.url("/section") + "\n"
+		for i := range 100 {
+			seeds += slow.url(fmt.Sprintf("/folder%d/", i)) + "\n"
 		}
+		var list struct{ ID string }
+		n.call("POST /v1/seed-lists", seeds, &list)
+		var c, retry api.Crawl
+		n.call("POST /v1/crawls", fmt.Sprintf(`{"seed_list": %q, "scope": {"kind": "prefix"}}`, list.ID), &c)
+		n.await("it has saved some", func() bool { n.call("GET /v1/crawls/"+c.ID, "", &c); return c.Progress.Saved > 3 })
+		n.call("POST /v1/crawls/"+c.ID+"/cancel", "", nil)
+		n.ended(c)
+		n.wantAskedFor(slow, "/folder99/", false)
 		n.edit(func() { o.broken = nil })
-		n.call("POST /v1/crawls/"+c.ID+"/retry", "", &retry)
+		n.call("POST /v1/crawls/"+c.ID+"/retry", fmt.Sprintf(`{"urls": [%q]}`, o.url("/section")), &retry)
 		n.ended(retry)
-		n.wantAskedFor(other, "/story/2", true)
-		n.wantAskedFor(stranger, "/story/2", false)
+		n.wantAskedFor(slow, "/folder99/more", true)
+		n.wantAskedFor(slow, "/unlisted/more", false)
 	})
 }
 

@@ -15,4 +15,4 @@ To mend the rest, a crawl would have to keep its lists for as long as its archiv
 
 The count is not mended. To subtract `other_scheme` from `failed` and from `discovered` would make `discovered` fall, since it rises when the URL by http is queued. To leave that URL out of `discovered` from the start needs a stored note of each pair that is still open, and the frontier cannot say at once whether the URL is new. If it is also a seed or a link, `discovered` has already shown both.
 
-**Test.** `TestACrawlGivesBackAllItsSeedsBeforeAndAfterItsListIsDeleted`, `TestARetryKeepsAHostWhoseListedSeedTheCrawlNeverCameTo` and `TestASeedThatNothingHasServedComesBackAsItWasGiven` in `internal/faulttest`, and `TestACopyHasAllTheSeedsOfALongListThatTheCrawlHasNotTried` in the dashboard. `TestASeedWithoutASchemeThatHTTPHasServedDoesNotCountAsFailed` and `TestACancelledCrawlKnowsTheListedSeedsThatItNeverCameTo` are expected to fail.
+**Test.** `TestACrawlGivesBackAllItsSeedsBeforeAndAfterItsListIsDeleted`, `TestARetryKeepsAFolderWhoseListedSeedTheCrawlNeverCameTo` and `TestASeedThatNothingHasServedComesBackAsItWasGiven` in `internal/faulttest`, and `TestACopyHasAllTheSeedsOfALongListThatTheCrawlHasNotTried` in the dashboard. `TestASeedWithoutASchemeThatHTTPHasServedDoesNotCountAsFailed` and `TestACancelledCrawlKnowsTheListedSeedsThatItNeverCameTo` are expected to fail.
