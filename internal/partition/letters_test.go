@@ -254,3 +254,26 @@ func TestAHeldRedirectLeavesTheLastPageToAnotherPartsEmbed(t *testing.T) {
 		}
 	})
 }
+
+// Otherwise the targets that another part has inherited would wait for its letters, and keep the crawl from ending.
+func TestAPartThatHasLetItsRedirectGoIsNotAskingAnyMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDividedBench(t, rand.New(rand.NewPCG(1, 1)), 2, func(s *crawl.Spec) { s.Seeds = []string{homePage} })
+		d.site = func(b *bench, terms *Terms, task *wire.Task) *wire.Result {
+			if task.Url != homePage {
+				return &wire.Result{Status: 200}
+			}
+			result := redirectIn(b, terms, task, 302, homePage+"new")
+			result.Redirect.Records = nil // It is too large to hold.
+			return result
+		}
+		d.start()
+		d.run(nil)
+		for _, part := range d.parts {
+			d.callRoot(part)
+			if status := part.p.Report(part.now).Status; status.Asking {
+				t.Errorf("the crawl has ended, and %s reports %v", part.head.Partition, status)
+			}
+		}
+	})
+}
