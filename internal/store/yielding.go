@@ -38,6 +38,7 @@ type Yielding struct {
 	until          time.Time
 	open           int
 	reserve        int
+	fills          int64          // how often a call has filled the window
 	extra          float64        // calls that may be open, beyond one and the reserve
 	reads, deletes latency        // a delete may always take much longer than a read
 	doubted        time.Time      // when a call was last much slower than the quickest
@@ -93,52 +94,56 @@ func (y *Yielding) Delete(ctx context.Context, name string) error {
 }
 
 func (y *Yielding) do(ctx context.Context, kind *latency, call func() error) error {
-	if err := y.awaitTurn(ctx); err != nil {
+	fills, err := y.awaitTurn(ctx)
+	if err != nil {
 		return err
 	}
 	began := time.Now()
-	err := call()
-	y.end(kind, began, err)
+	err = call()
+	y.end(kind, began, fills, err)
 	return err
 }
 
-// awaitTurn opens a call once those that came before it have been opened.
-func (y *Yielding) awaitTurn(ctx context.Context) error {
+// awaitTurn opens a call once those that came before it have been opened. It returns y.fills as that was before.
+func (y *Yielding) awaitTurn(ctx context.Context) (fills int64, _ error) {
 	y.makeLine.Do(func() { y.line = semaphore.NewWeighted(1) })
 	if err := y.line.Acquire(ctx, 1); err != nil {
-		return err
+		return 0, err
 	}
 	defer y.line.Release(1)
 	for {
-		pause, ended, admitted := y.admit()
-		if admitted {
-			return nil
+		fills, pause, ended := y.admit()
+		if pause == nil && ended == nil {
+			return fills, nil
 		}
 		select {
 		case <-pause:
 		case <-ended:
 		case <-ctx.Done():
-			return ctx.Err()
+			return 0, ctx.Err()
 		}
 	}
 }
 
 // admit opens a call, or says what to wait for.
-func (y *Yielding) admit() (pause <-chan time.Time, ended <-chan struct{}, admitted bool) {
+func (y *Yielding) admit() (fills int64, pause <-chan time.Time, ended <-chan struct{}) {
 	y.mu.Lock()
 	defer y.mu.Unlock()
 	if left := time.Until(y.until); left > 0 {
-		return time.After(left), nil, false
+		return 0, time.After(left), nil
 	}
 	window := int(y.extra) + y.reserve
 	if now := time.Now(); intoLull(now) >= 0 && now.Sub(y.doubted) < roundTime {
 		window = y.reserve
 	}
-	if y.open <= window {
-		y.open++
-		return nil, nil, true
+	if y.open > window {
+		return 0, nil, y.ended.Next()
 	}
-	return nil, y.ended.Next(), false
+	fills = y.fills
+	if y.open++; y.open > int(y.extra)+y.reserve {
+		y.fills++
+	}
+	return fills, nil, nil
 }
 
 // intoLull is how long the lull has lasted. It is negative between two.
@@ -146,7 +151,7 @@ func intoLull(t time.Time) time.Duration {
 	return t.Sub(t.Truncate(roundTime)) - (roundTime - lullTime)
 }
 
-func (y *Yielding) end(kind *latency, began time.Time, err error) {
+func (y *Yielding) end(kind *latency, began time.Time, fills int64, err error) {
 	y.mu.Lock()
 	defer y.mu.Unlock()
 	now := time.Now()
@@ -159,7 +164,7 @@ func (y *Yielding) end(kind *latency, began time.Time, err error) {
 	}
 	if queued(took, kind.usual(now)) {
 		y.extra /= 2
-	} else if y.open > int(y.extra)+y.reserve { // a window that is not used proves nothing
+	} else if y.fills > fills { // a window that was never full during the call proves nothing
 		y.extra = min(y.extra+1/(1+y.extra), maxWindow-1)
 	}
 	y.open--
