@@ -27,8 +27,6 @@ const (
 	SafeFileBytes = wholeBytes / 2
 	// parallelReads is how many spans a sealer reads at once.
 	parallelReads = 32
-	// A crawl with more unsealed spans than hurriedSpans is a fifth of the way to the number at which it must wait for its sealing.
-	hurriedSpans = 10_000
 	// digestBytes is the most that is hashed in one turn at the CPU: half a millisecond.
 	digestBytes = 256 << 10
 	// A file ends once its records have this many bytes of entries, about 50,000 of them. They are sorted in memory.
@@ -62,8 +60,6 @@ type Sealer struct {
 	Store store.Store
 	// Compute runs a short piece of work for the CPU, when its turn has come.
 	Compute func(work func())
-	// Hurry, if set, is called for a job that should not give way to the store's other users, because its crawl will soon wait for it.
-	Hurry func() (done func())
 }
 
 // WhileProgressing returns a Sealer for one job, and a context that ends once that has read nothing for so long.
@@ -109,16 +105,9 @@ func (s Sealer) Seal(ctx context.Context, job *wire.Job) (*wire.SealRequest, err
 	if len(job.Merge) > 0 {
 		return s.merge(ctx, job)
 	}
-	unsealed, err := s.unsealedSpans(ctx, job)
-	if err != nil {
-		return nil, err
-	}
-	spans, err := nextSpans(job, unsealed)
+	spans, err := s.nextSpans(ctx, job)
 	if err != nil || spans == nil {
 		return nil, err
-	}
-	if s.Hurry != nil && job.Gap == nil && len(unsealed) > hurriedSpans {
-		defer s.Hurry()()
 	}
 	for run := spans; ; {
 		request, err := s.writeFile(ctx, job, run)
@@ -185,26 +174,20 @@ func (s Sealer) Discard(ctx context.Context, file *wire.SealedFile) (err error) 
 
 func spanEnd(span *wire.Span) int64 { return span.Start + span.Ref.Length }
 
-// rangeOf returns where the records that a job may seal begin, and how large its file is to be.
-func rangeOf(job *wire.Job) (start, fileBytes int64) {
-	if job.Gap != nil {
-		return job.Gap.Start, job.Gap.Length
-	}
-	return job.Head.SealedBytes, job.FileBytes
-}
-
-func (s Sealer) unsealedSpans(ctx context.Context, job *wire.Job) ([]*wire.Span, error) {
+// nextSpans returns the run for the next file, which ends where a record does. For a job that is ahead, it returns a full one or none.
+func (s Sealer) nextSpans(ctx context.Context, job *wire.Job) ([]*wire.Span, error) {
 	log, err := pack.ReadLog(ctx, s.Store, job.Head.Position)
 	if err != nil {
 		return nil, err
 	}
-	start, _ := rangeOf(job)
-	return log.Between(ctx, s.Store, job.Head, start, start+BytesToSeal(job))
-}
-
-// nextSpans returns the run for the next file, which ends where a record does. For a job that is ahead, it returns a full one or none.
-func nextSpans(job *wire.Job, spans []*wire.Span) ([]*wire.Span, error) {
-	start, fileBytes := rangeOf(job)
+	start, fileBytes := job.Head.SealedBytes, job.FileBytes
+	if job.Gap != nil {
+		start, fileBytes = job.Gap.Start, job.Gap.Length
+	}
+	spans, err := log.Between(ctx, s.Store, job.Head, start, start+BytesToSeal(job))
+	if err != nil {
+		return nil, err
+	}
 	for ahead := job.FilesAhead; ; ahead-- {
 		n, full := firstFile(spans, start, fileBytes, job.Gap != nil)
 		switch {

@@ -252,19 +252,6 @@ func TestSpansThatLieSideBySideCostOneRead(t *testing.T) {
 	}
 }
 
-func TestOnlyTheSealingOfACrawlThatIsFarBehindHurries(t *testing.T) {
-	for spans, want := range map[int]int{hurriedSpans: 0, hurriedSpans + 1: 1} {
-		s := storetest.New()
-		head, _ := commitPages(t, s, 1, spans, 8)
-		var hurries, ends int
-		sealer := plainSealer(s)
-		sealer.Hurry = func() func() { hurries++; return func() { ends++ } }
-		if _, err := sealer.Seal(t.Context(), &wire.Job{Crawl: "c", Head: head, FileBytes: 800}); err != nil || hurries != want || ends != want {
-			t.Errorf("with %d spans it hurried %d times and stopped %d times: %v", spans, hurries, ends, err)
-		}
-	}
-}
-
 // refusingStore fails every read of a run, and counts even those whose context has ended.
 type refusingStore struct {
 	store.Store

@@ -53,23 +53,11 @@ func (y *Yielding) Yield(d time.Duration) {
 }
 
 // Reserve lets n more calls be open whatever the queue. It is for a node that must
-// keep up alone with what many others write, and that never calls Hurry.
+// keep up alone with what many others write.
 func (y *Yielding) Reserve(n int) {
 	y.mu.Lock()
 	defer y.mu.Unlock()
 	y.reserve = n
-}
-
-// Hurry lets n more calls be open whatever the queue, until done is called. Yield still holds them back.
-func (y *Yielding) Hurry(n int) (done func()) {
-	add := func(n int) {
-		y.mu.Lock()
-		defer y.mu.Unlock()
-		y.reserve += n
-		y.ended.Fire()
-	}
-	add(n)
-	return func() { add(-n) }
 }
 
 // Left returns for how much longer all calls are held back.

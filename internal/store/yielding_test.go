@@ -29,28 +29,6 @@ func (s *queueingStore) Delete(context.Context, string) error {
 	return nil
 }
 
-func TestAHurryOpensMoreCallsUntilItIsDone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		y := &store.Yielding{Store: &queueingStore{limiter: rate.NewLimiter(rate.Inf, 1), latency: time.Second}}
-		took := func(calls int) time.Duration {
-			began := time.Now()
-			var callers sync.WaitGroup
-			for range calls {
-				callers.Go(func() { _ = y.Delete(t.Context(), "garbage") })
-			}
-			callers.Wait()
-			return time.Since(began)
-		}
-		done := y.Hurry(15)
-		if d := took(16); d != time.Second {
-			t.Errorf("16 hurried calls took %v", d)
-		}
-		if done(); took(16) < 2*time.Second {
-			t.Error("the hurry has outlasted its job")
-		}
-	})
-}
-
 // flood has ten nodes, which begin a gap apart, send all they can for a period. The later
 // ones never see the store idle. It returns how long an urgent call then takes.
 func flood(t *testing.T, s *queueingStore, gap, period time.Duration) time.Duration {

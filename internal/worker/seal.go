@@ -18,8 +18,6 @@ import (
 const (
 	// A worker has more than one sealer, so that a gigabyte does not hold up the small crawls' files.
 	sealers = 2
-	// On an uneven store a sealer soon reads one span at a time, which is a fifth of what a crawl on 128 workers needs.
-	hurriedReads = 16
 	// failureRest lets workers whose jobs succeed take the next ones.
 	failureRest = time.Second
 	sealTimeout = time.Minute // without a read, and the time for its bytes
@@ -36,7 +34,7 @@ type sealer struct {
 	archive archive.Sealer
 }
 
-func newSealer(id int32, s *session.Session, names *ship.Namer, objects *store.Yielding, cpu *bulkhead.Scheduler) *sealer {
+func newSealer(id int32, s *session.Session, names *ship.Namer, objects store.Store, cpu *bulkhead.Scheduler) *sealer {
 	// Hashing takes turns with the crawls' pages, as one more crawl would.
 	var queue bulkhead.Queue
 	compute := func(work func()) {
@@ -44,8 +42,7 @@ func newSealer(id int32, s *session.Session, names *ship.Namer, objects *store.Y
 		cpu.Submit(&queue, func() { work(); close(done) })
 		<-done
 	}
-	hurry := func() func() { return objects.Hurry(hurriedReads) }
-	return &sealer{id, s, names, archive.Sealer{Store: objects, Compute: compute, Hurry: hurry}}
+	return &sealer{id, s, names, archive.Sealer{Store: objects, Compute: compute}}
 }
 
 // run asks for jobs until serving ends. A job that has begun goes on until the session does.
