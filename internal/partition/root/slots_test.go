@@ -6,12 +6,17 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // Answers are lost, roots are replaced, and visits outlast what was allowed. The last part wants no slots.
 func TestThePartsShareMaxSlotsAndNeverPassIt(t *testing.T) {
-	for seed := range uint64(30) {
+	seeds := uint64(30)
+	if long.Wanted() {
+		seeds = 200
+	}
+	for seed := range seeds {
 		random, now := rand.New(rand.NewPCG(seed, 336)), time.Unix(1, 0)
 		limit, parts := 1+random.IntN(12), make([]*wire.SlotUse, 2+random.IntN(5))
 		settings := Settings{Limits: crawl.Limits{MaxSlots: &limit}, Run: true, Parts: len(parts)}
