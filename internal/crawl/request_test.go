@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -66,5 +67,17 @@ func TestARouteGoesThroughRedirectsAndNoFurther(t *testing.T) {
 	}
 	if got := target.Child("http://c.test/1", HopLink).Routes(); len(got) > 0 {
 		t.Errorf("a link has the routes %q", got)
+	}
+}
+
+func TestEachSeedEntryMakesOnlyThoseThatAreAskedFor(t *testing.T) {
+	seeds := strings.Fields(strings.Repeat("a.test/ b.test/ ", 5000))
+	allocations := testing.AllocsPerRun(10, func() {
+		for range EachSeedEntry(seeds, 0) {
+			break
+		}
+	})
+	if all := SeedEntries(seeds, 7); allocations > 100 || len(all) != len(seeds) || all[len(all)-1] != SeedEntry("b.test/", 10_006) {
+		t.Errorf("the first of %d entries took %v allocations", len(all), allocations)
 	}
 }

@@ -1,6 +1,7 @@
 package crawl
 
 import (
+	"iter"
 	"slices"
 	"strings"
 )
@@ -16,18 +17,30 @@ func SeedEntry(seed string, number uint32) Entry {
 
 // SeedEntries is SeedEntry for seeds that are numbered from first on. Neighbours that name routes in one document become one entry.
 func SeedEntries(seeds []string, first uint32) []Entry {
-	entries := make([]Entry, 0, len(seeds))
-	for i, seed := range seeds {
-		e, last := SeedEntry(seed, first+uint32(i)), len(entries)-1
-		if last >= 0 && entries[last].URL == e.URL {
-			if joined := entries[last].WithRoute(e.Details.Get(Routes)); joined != entries[last] {
-				entries[last] = joined
-				continue
+	return slices.AppendSeq(make([]Entry, 0, len(seeds)), EachSeedEntry(seeds, first))
+}
+
+// EachSeedEntry yields SeedEntries one by one, for a caller that has too many seeds to make them all at once.
+func EachSeedEntry(seeds []string, first uint32) iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		var last Entry
+		for i, seed := range seeds {
+			e := SeedEntry(seed, first+uint32(i))
+			if last.URL == e.URL {
+				if joined := last.WithRoute(e.Details.Get(Routes)); joined != last {
+					last = joined
+					continue
+				}
 			}
+			if i > 0 && !yield(last) {
+				return
+			}
+			last = e
 		}
-		entries = append(entries, e)
+		if len(seeds) > 0 {
+			yield(last)
+		}
 	}
-	return entries
 }
 
 // maxRoutesBytes bounds the routes that one entry carries.

@@ -129,9 +129,10 @@ func (s *sieve) admitSeeds(j *job) error {
 		if err != nil {
 			return err
 		}
-		seeds := crawl.SeedEntries(urls, uint32(at.next))
+		first := uint32(at.next)
 		at.next += int64(len(urls))
-		for i, seed := range seeds {
+		i := 0
+		for seed := range crawl.EachSeedEntry(urls, first) {
 			seed.Depth = s.cfg.Retry.DepthOf(seed.Seed)
 			if list.First > 0 {
 				seed.Details = seed.Details.With(crawl.AddedAt, strconv.FormatInt(list.First, 10))
@@ -146,6 +147,7 @@ func (s *sieve) admitSeeds(j *job) error {
 			if i%blockLinks == 0 {
 				j.pace()
 			}
+			i++
 		}
 		scratch := batch.memoryBytes + int64(batch.links)*probeBytes
 		s.locked(func() { s.scratchBytes = scratch })
