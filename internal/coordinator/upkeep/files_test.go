@@ -48,6 +48,12 @@ func describe(files []catalog.File) (lines []string) {
 
 // checkFiles asks for a page with random filters, whose bounds lie on and beside the files' own times.
 func (w *world) checkFiles(c catalog.Catalog, all []catalog.File) {
+	w.checkChangingFiles(c, func() []catalog.File { return all })
+}
+
+// checkChangingFiles takes the model from before the call or from after it, since the leader may erase a deleted crawl's name meanwhile.
+func (w *world) checkChangingFiles(c catalog.Catalog, model func() []catalog.File) {
+	all := model()
 	some := all[w.intN(len(all))]
 	bound := func() time.Time {
 		f := all[w.intN(len(all))]
@@ -63,15 +69,22 @@ func (w *world) checkFiles(c catalog.Catalog, all []catalog.File) {
 	within := func(unix int64, p catalog.Period) bool {
 		return !time.Unix(unix, 0).Before(p.From) && (p.Before.IsZero() || time.Unix(unix, 0).Before(p.Before))
 	}
-	want := slices.DeleteFunc(slices.Clone(all), func(f catalog.File) bool {
+	isUnwanted := func(f catalog.File) bool {
 		named := must(path.Match(q.Pattern, f.Name)) || strings.Contains(f.Name, q.Pattern)
 		passed := q.After != nil && cmp.Or(cmp.Compare(f.SealedUnix, some.SealedUnix), strings.Compare(f.Name, some.Name)) <= 0
 		return !named || passed || q.Tenant != "" && w.ledger.IsGone(f.Crawl) || !strings.HasPrefix(f.Tenant, q.Tenant) || q.Names != nil && !slices.Contains(q.Names, f.CrawlName) ||
 			!within(f.SealedUnix, q.Sealed) || !within(f.StartedUnix, q.Started)
-	})
-	page, wanted := must(c.Files(w.ctx, q)), describe(want[min(q.Skip, len(want)):min(q.Skip+q.Limit, len(want))])
-	if got := describe(page.Files); page.Count != len(want) || !slices.Equal(got, wanted) || len(page.Damaged) > 0 {
-		w.Fatalf("%+v has %d files, %v, and %v damaged; want %d, %v", q, page.Count, got, page.Damaged, len(want), wanted)
+	}
+	pageOf := func(want []catalog.File) []string {
+		return describe(want[min(q.Skip, len(want)):min(q.Skip+q.Limit, len(want))])
+	}
+	want := slices.DeleteFunc(slices.Clone(all), isUnwanted)
+	page := must(c.Files(w.ctx, q))
+	matches := func(want []catalog.File) bool {
+		return page.Count == len(want) && slices.Equal(describe(page.Files), pageOf(want))
+	}
+	if len(page.Damaged) > 0 || !matches(want) && !matches(slices.DeleteFunc(slices.Clone(model()), isUnwanted)) {
+		w.Fatalf("%+v has %d files, %v, and %v damaged; want %d, %v", q, page.Count, describe(page.Files), page.Damaged, len(want), pageOf(want))
 	}
 }
 

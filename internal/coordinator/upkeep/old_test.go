@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
@@ -141,7 +142,7 @@ func TestAnOlderCatalogGivesRightAnswersWhileLeadersThatFailMoveIt(t *testing.T)
 				if err := m.check(w, r); err != nil || step > 1000 {
 					w.Fatalf("seed %d, step %d: %v", seed, step, err)
 				}
-				w.checkFiles(r.Catalog, w.filesByID(holders))
+				w.checkChangingFiles(r.Catalog, func() []catalog.File { return w.filesByID(holders) })
 				time.Sleep(w.upTo(time.Second))
 			}
 			w.shaky.SetHook(nil)
