@@ -17,6 +17,8 @@ Still wrong: Shares fall short on 1,000 workers, on busy cores, and at shared ho
 The second cause grew worse with format 11, and [a brake](../188-a-brake-for-heavy-tenants.md) mends it: the polite crawls keep 98%. Two threads for each worker did as much in one run, but that only gives the workers more cores.
 The miss on 1,000 workers was not reproduced, since those need 25 cores. Nothing was tried for shared hosts.
 
+[Three runs of the design target](../370-where-the-time-goes.md#what-stands-in-the-way) show it on 1,000 workers, with crowded addresses that stall for minutes.
+
 **Busy cores** were reproduced with four workers of 32 slots, four giants and 30 small crawls a minute, on one core beside programs that only spin. Each cell is one run of two to four minutes, and other tests shared the core at times.
 It has the median giant's worst share in 30 s, and the starts' p99.
 
