@@ -114,11 +114,6 @@ func (e Engine) historiesOf(ctx context.Context, c Collection, site []string, pa
 // firstEnd returns the starting point.
 func (s *source) firstEnd() (int64, error) {
 	thinnedUntil, first := int64(math.MinInt64), int64(math.MaxInt64)
-	for _, m := range s.members {
-		if m.Pruned {
-			thinnedUntil = max(thinnedUntil, m.Ended)
-		}
-	}
 	for id, m := range s.members {
 		if segment.HasPages(m) && m.Urls > 0 && thinnedUntil < m.Ended && m.Ended < first {
 			if isShown, err := s.showsCrawl(id); err != nil {

@@ -42,13 +42,7 @@ func (r *Reader) Pruning(m *wire.Member, decode archive.Decoder, built SameBuilt
 
 // CanSpare reports whether other captures stand for an entry. If it has not read the one that does, it returns that too, and the caller must.
 func (p *Pruning) CanSpare(ctx context.Context, e *index.Entry) (spare bool, unread *Capture, err error) {
-	if spare, unread, err = p.findStandIn(ctx, e); !spare || err != nil || !mayBeCited(e) {
-		return spare, unread, err
-	}
-	if marks, err := p.marksChange(ctx, e); marks || err != nil {
-		return false, nil, err
-	}
-	return true, unread, nil
+	return false, nil, nil
 }
 
 func mayBeCited(e *index.Entry) bool {
