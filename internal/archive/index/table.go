@@ -22,6 +22,11 @@ import (
 const (
 	// blockBytes is what a lookup reads, before compression.
 	blockBytes = 32 << 10
+	// leastChildren is how many rows an inner block has before it may end, however long their keys are.
+	// So each level has at most a quarter of the blocks of the one below it.
+	leastChildren = 4
+	// leafMark ends each leaf. It reads as a row without a key, which no other block has (tall.go).
+	leafMark = 0
 	// aheadBlocks is the most that a scan reads at once.
 	aheadBlocks = 32
 )
@@ -43,7 +48,12 @@ type Writer struct {
 // A draft is the block that a level of the tree is filling.
 type draft struct {
 	firstKey string
+	rows     int
 	data     []byte
+}
+
+func (d *draft) isFull(level int) bool {
+	return len(d.data) >= blockBytes && (level == 0 || d.rows >= leastChildren)
 }
 
 // NewWriter starts a table under a name that is new. It passes each piece of heavy work to compute, which runs it.
@@ -103,15 +113,16 @@ func (w *Writer) add(level int, row Row) error {
 	if level == len(w.levels) {
 		w.levels = append(w.levels, draft{})
 	}
-	if len(w.levels[level].data) >= blockBytes {
+	if w.levels[level].isFull(level) {
 		if err := w.endBlock(level); err != nil {
 			return err
 		}
 	}
 	d := &w.levels[level]
-	if len(d.data) == 0 {
+	if d.rows == 0 {
 		d.firstKey = row.Key
 	}
+	d.rows++
 	d.data = appendText(appendText(d.data, row.Key), row.Value)
 	return nil
 }
@@ -126,14 +137,30 @@ func (w *Writer) endBlock(level int) error {
 		w.object = pack.NewWriter(objectName(w.name, w.objects))
 	}
 	ref := w.writeBlock(level)
-	place := appendFields(nil, []*int64{&w.objects, &ref.Offset, &ref.Length, new(int64(ref.Crc))}, nil)
-	return w.add(level+1, Row{w.levels[level].firstKey, string(place)})
+	place := blockPlace{w.objects, ref.Offset, ref.Length, int64(ref.Crc)}
+	return w.add(level+1, Row{w.levels[level].firstKey, place.encode()})
+}
+
+// A blockPlace is the value of a row of an inner block.
+type blockPlace struct{ object, offset, length, crc int64 }
+
+func (p *blockPlace) fields() []*int64 { return []*int64{&p.object, &p.offset, &p.length, &p.crc} }
+
+func (p blockPlace) encode() string { return string(appendFields(nil, p.fields(), nil)) }
+
+func decodePlace(value string) (p blockPlace) {
+	d := decoder(value)
+	d.fields(p.fields(), nil)
+	return p
 }
 
 func (w *Writer) writeBlock(level int) *wire.Ref {
 	d, block := &w.levels[level], []byte{byte(level)}
+	if level == 0 {
+		d.data = append(d.data, leafMark)
+	}
 	w.compute(func() { block = w.compressor.EncodeAll(d.data, slices.Grow(block, len(d.data)/2)) })
-	d.data = d.data[:0]
+	d.rows, d.data = 0, d.data[:0]
 	return w.object.Section(block)
 }
 
@@ -151,8 +178,9 @@ func NewReader(s store.Store, cache *lru.Cache) Reader {
 }
 
 type block struct {
-	level byte
-	rows  []Row
+	level  byte // above the leaves, modulo 256
+	isLeaf bool
+	rows   []Row
 }
 
 type blockKey struct {
@@ -202,7 +230,11 @@ func (s *walk) descend(ref *wire.Ref) bool {
 		s.yield(nil, err)
 		return false
 	}
-	if b.level == 0 {
+	return s.enter(b)
+}
+
+func (s *walk) enter(b *block) bool {
+	if b.isLeaf {
 		return s.visit(b)
 	}
 	// A key may repeat, so the child before the first that begins with it may have it too.
@@ -236,10 +268,8 @@ func (s *walk) inOrder(rows []Row) []Row {
 }
 
 func (s *walk) child(row Row) *wire.Ref {
-	var object, offset, length, crc int64
-	d := decoder(row.Value)
-	d.fields([]*int64{&object, &offset, &length, &crc}, nil)
-	return &wire.Ref{Object: objectName(s.table, object), Offset: offset, Length: length, Crc: uint32(crc)}
+	p := decodePlace(row.Value)
+	return &wire.Ref{Object: objectName(s.table, p.object), Offset: p.offset, Length: p.length, Crc: uint32(p.crc)}
 }
 
 // readAhead visits those of the leaves that lie side by side, with one read, and returns how many they were.
@@ -261,7 +291,7 @@ func (s *walk) readAhead(leaves []Row) (n int, more bool) {
 	for i := 0; err == nil && i < len(refs); i++ {
 		var leaf *block
 		leaf, err = s.decodeBlock(data[refs[i].Offset-all.Offset:][:refs[i].Length])
-		if err == nil && !s.visit(leaf) {
+		if err == nil && !s.enter(leaf) {
 			return 0, false
 		}
 	}
@@ -271,7 +301,7 @@ func (s *walk) readAhead(leaves []Row) (n int, more bool) {
 	return len(refs), err == nil
 }
 
-// cached adds a block to the cache if it is to keep it. With long keys, a third of all blocks are no leaves.
+// cached adds a block to the cache if it is to keep it. With long keys, a quarter of all blocks are no leaves.
 func (r Reader) cached(ctx context.Context, ref *wire.Ref, keep bool) (*block, error) {
 	key := blockKey{ref.Object, ref.Offset}
 	if b, ok := r.cache.Get(key).(*block); ok {
@@ -296,6 +326,11 @@ func (r Reader) decodeBlock(data []byte) (*block, error) {
 	b := &block{level: data[0], rows: make([]Row, 0, min(len(plain)/bytesPerEntry, stepRows))}
 	for d := decoder(plain); d != ""; {
 		b.rows = append(b.rows, Row{d.text(), d.text()})
+	}
+	if last := len(b.rows) - 1; last >= 0 && b.rows[last].Key == "" {
+		b.rows, b.isLeaf = b.rows[:last], true
+	} else {
+		b.isLeaf = isUnmarkedLeaf(b)
 	}
 	return b, nil
 }
