@@ -12,10 +12,9 @@ import (
 	"sort"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -83,7 +82,7 @@ func (d *draft) storeBesideExtents(file *wire.SealedFile) error {
 	if err := d.sealer.Store.Put(d.ctx, OwnObject(file), d, d.size); err != nil {
 		return err
 	}
-	calls, ctx := errgroup.WithContext(d.ctx)
+	calls, ctx := contain.WithContext(d.ctx)
 	calls.SetLimit(parallelReads)
 	calls.Go(func() error { return storeLayout(ctx, d.sealer.Store, file, d.spans) })
 	for _, span := range d.spans {
@@ -192,9 +191,9 @@ func (d *draft) read(at int64, buffer []byte) *window {
 	start := spans[0].Start
 	length := int(spanEnd(spans[len(spans)-1]) - start)
 	w := &window{start: start, data: slices.Grow(buffer[:0], length)[:length], done: make(chan struct{})}
-	go func() {
+	contain.Go(func() {
 		defer close(w.done)
-		reads, ctx := errgroup.WithContext(d.ctx)
+		reads, ctx := contain.WithContext(d.ctx)
 		reads.SetLimit(parallelReads)
 		for _, span := range spans {
 			reads.Go(func() error {
@@ -209,7 +208,7 @@ func (d *draft) read(at int64, buffer []byte) *window {
 			})
 		}
 		w.err = reads.Wait()
-	}()
+	})
 	return w
 }
 

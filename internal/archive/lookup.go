@@ -12,15 +12,14 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/sys/lru"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -44,8 +43,8 @@ type Index struct {
 	inflaters sync.Pool // of *gzip.Reader
 
 	mu       sync.Mutex // makes one tail for each key
-	late     singleflight.Group
-	crowds   singleflight.Group
+	late     contain.Flights
+	crowds   contain.Flights
 	scanning *semaphore.Weighted // held by whoever reads records for lack of their entries
 }
 
@@ -114,7 +113,7 @@ func (x *Index) Latest(ctx context.Context, source Source) (*View, error) {
 // first, or else ErrCommonKey. They lack what only a log needs.
 func (v *View) Lookup(ctx context.Context, url string) ([]index.Entry, error) {
 	prefix, found := index.URLPrefix(url), make([][]index.Entry, len(v.stretches))
-	reads, ctx := errgroup.WithContext(ctx)
+	reads, ctx := contain.WithContext(ctx)
 	reads.SetLimit(parallelReads)
 	for i, p := range v.stretches {
 		reads.Go(func() error {
@@ -190,7 +189,7 @@ func (x *Index) extend(ctx context.Context, batch *index.Batch, m Manifest, base
 	}
 	for runs := range slices.Chunk(wholeRuns(pack.Join(spans)), parallelReads) {
 		entries := make([][]byte, len(runs))
-		var reads errgroup.Group
+		var reads contain.Group
 		for i, run := range runs {
 			reads.Go(func() (err error) {
 				entries[i], err = x.readEntries(ctx, run)
@@ -329,7 +328,8 @@ func (x *Index) lateTable(ctx context.Context, file *wire.SealedFile, base int64
 	})
 	select {
 	case result := <-done:
-		return result.Val.(*wire.Ref), result.Err
+		root, _ := result.Val.(*wire.Ref)
+		return root, result.Err
 	case <-giveUp:
 		return nil, nil
 	case <-ctx.Done():

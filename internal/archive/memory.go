@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/sys/lru"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -47,14 +48,17 @@ func (r *Reader) startRead(span *wire.Span) *read {
 	}
 	ctx, cancel := context.WithCancel(r.ctx)
 	next := &read{span: span, cancel: cancel, done: make(chan struct{})}
-	go func() {
+	contain.Go(func() {
 		defer close(next.done)
-		if r.shared == nil {
-			next.data, next.err = pack.Read(ctx, r.store, span.Ref)
-		} else {
-			_, next.err = r.shared.load(ctx, next)
-		}
-	}()
+		next.err = contain.Do(func() (err error) {
+			if r.shared == nil {
+				next.data, err = pack.Read(ctx, r.store, span.Ref)
+			} else {
+				_, err = r.shared.load(ctx, next)
+			}
+			return err
+		})
+	})
 	return next
 }
 

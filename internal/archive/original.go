@@ -16,6 +16,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/sys/lru"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -42,7 +43,7 @@ func (e *Earlier) Holds(ctx context.Context, record index.Place, payloadBytes in
 		err = e.check(ctx, retryPause, record, payloadBytes)
 	}
 	if isDamage(err) {
-		e.confirmed.Do(func() { go e.confirm(context.WithoutCancel(ctx), record) })
+		e.confirmed.Do(func() { contain.Go(func() { e.confirm(context.WithoutCancel(ctx), record) }) })
 		e.noteOutcome(nil) // the other records may be sound
 		return false, nil
 	}

@@ -12,10 +12,10 @@ import (
 	"strings"
 
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -108,7 +108,7 @@ func (o *Own) runsAfter(offset int64) [][]*wire.Span {
 func (o *Own) eachUnsealed(ctx context.Context, after int64, see func(index.Entry) bool) error {
 	for runs, stride := o.runsAfter(after), 1; len(runs) > 0; stride = parallelReads {
 		batches := make([]*index.Batch, min(stride, len(runs)))
-		var reads errgroup.Group
+		var reads contain.Group
 		for i, run := range runs[:len(batches)] {
 			batches[i] = index.NewBatch(o.sealed.base + run[0].Start)
 			reads.Go(func() error { return o.readRun(ctx, batches[i], run) })

@@ -15,10 +15,9 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/harborlight/fairshare/internal/search/worddiff"
 	"github.com/harborlight/fairshare/internal/search/words"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 )
 
 const (
@@ -157,7 +156,7 @@ func (e Engine) Changes(ctx context.Context, in Collection, r ChangeRequest, pay
 // changesAt returns a Change for each of some places, or for the first few if ctx ends. Its Kind is empty unless the request wants it.
 func (c *comparer) changesAt(ctx context.Context, r ChangeRequest, places []suspect) ([]Change, error) {
 	changes, isDone, histories := make([]Change, len(places)), make([]bool, len(places)+1), map[uint64][]sighting{}
-	reads, reading := errgroup.WithContext(ctx)
+	reads, reading := contain.WithContext(ctx)
 	reads.SetLimit(2 * parallelReads)
 	for i, at := range places {
 		var cost time.Duration

@@ -10,11 +10,10 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/search/segment"
 	"github.com/harborlight/fairshare/internal/search/words"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -74,7 +73,7 @@ func (e Engine) historiesOf(ctx context.Context, c Collection, site []string, pa
 	if err := eachPart(ctx, parts, func(ctx context.Context, i int) error {
 		p := &shownPart{part: parts[i]}
 		h.parts[i] = p
-		reads, ctx := errgroup.WithContext(ctx)
+		reads, ctx := contain.WithContext(ctx)
 		reads.Go(func() (err error) {
 			p.pages, err = p.Pages(ctx)
 			return err
@@ -151,7 +150,7 @@ func (p *shownPart) askViewer(ctx context.Context) (err error) {
 		}
 	}
 	answers := make([][]crawlTime, len(doubtful))
-	asking, ctx := errgroup.WithContext(ctx)
+	asking, ctx := contain.WithContext(ctx)
 	asking.SetLimit(parallelReads)
 	for i, version := range doubtful {
 		asking.Go(func() error {

@@ -19,13 +19,12 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/search/segment"
 	"github.com/harborlight/fairshare/internal/search/words"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/sys/lru"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -133,7 +132,7 @@ func pastDamage[T any](work func(damaged string) (T, error)) (T, error) {
 
 func (e Engine) try(ctx context.Context, collections []Collection, r Request, pay words.Payer, damaged string) (results Results, _ error) {
 	sources := make([]source, len(collections))
-	searches, searching := errgroup.WithContext(ctx)
+	searches, searching := contain.WithContext(ctx)
 	searches.SetLimit(parallelCollections)
 	for i, c := range collections {
 		sources[i] = source{Collection: c, pay: pay}
@@ -155,7 +154,7 @@ func (e Engine) try(ctx context.Context, collections []Collection, r Request, pa
 	if results.Total, results.Hits = len(all), make([]Hit, len(page)); seen < len(all) && len(page) > 0 {
 		results.Next = cursor{seen, page[len(page)-1].id}.String()
 	}
-	reads, ctx := errgroup.WithContext(ctx)
+	reads, ctx := contain.WithContext(ctx)
 	reads.SetLimit(2 * parallelReads)
 	for i, c := range page {
 		reads.Go(func() (err error) {
@@ -189,7 +188,7 @@ func (e Engine) search(ctx context.Context, s *source, r Request, damaged string
 		tables[i] = p.Words()
 	}
 	var postings *words.Postings
-	reads, reading := errgroup.WithContext(ctx)
+	reads, reading := contain.WithContext(ctx)
 	reads.Go(func() (err error) {
 		postings, err = words.Read(reading, r.words, tables, s.pay)
 		return err
@@ -213,7 +212,7 @@ func (e Engine) search(ctx context.Context, s *source, r Request, damaged string
 }
 
 func eachPart(ctx context.Context, parts []*part, do func(ctx context.Context, i int) error) error {
-	all, ctx := errgroup.WithContext(ctx)
+	all, ctx := contain.WithContext(ctx)
 	all.SetLimit(parallelReads)
 	for i := range parts {
 		all.Go(func() error { return do(ctx, i) })
@@ -283,7 +282,7 @@ func (p *part) candidates(ctx context.Context, r Request, matches []words.Match)
 			c.part, c.linked = p, millis
 		}
 	}
-	doubts, asking := errgroup.WithContext(ctx)
+	doubts, asking := contain.WithContext(ctx)
 	doubts.SetLimit(parallelReads)
 	for i, m := range matches {
 		c := &found[i]
@@ -386,7 +385,7 @@ var ErrChanged = errors.New("the collection has changed during the search")
 // hit asks the Viewer about the capture that it returns, whatever the sight of its portion.
 func (c candidate) hit(ctx context.Context, r Request) (h Hit, err error) {
 	var text string
-	reads, reading := errgroup.WithContext(ctx)
+	reads, reading := contain.WithContext(ctx)
 	reads.Go(func() (err error) {
 		text, err = c.part.Text(reading, c.version)
 		return err

@@ -9,12 +9,11 @@ import (
 	"sort"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/harborlight/fairshare/internal/archive/built"
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/search/segment"
 	"github.com/harborlight/fairshare/internal/search/words"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -82,7 +81,7 @@ func (p *part) spansOf(ctx context.Context, starts []string) (spans, error) {
 		return spans{{0, int(p.Segment.Versions)}}, nil
 	}
 	found := make(spans, len(starts))
-	seeks, ctx := errgroup.WithContext(ctx)
+	seeks, ctx := contain.WithContext(ctx)
 	seeks.SetLimit(parallelReads)
 	for i, start := range starts {
 		seeks.Go(func() (err error) {
@@ -233,7 +232,7 @@ func (p *part) sightOf(version int) words.Sight {
 // blockSights returns what the blocks say of the URLs of some matches.
 func (p *part) blockSights(ctx context.Context, matches []words.Match) (func(version int) words.Sight, error) {
 	groups := make([][]words.Sight, p.Segment.Versions/judgedAtOnce+1)
-	reads, ctx := errgroup.WithContext(ctx)
+	reads, ctx := contain.WithContext(ctx)
 	reads.SetLimit(4 * parallelReads)
 	last := -1
 	for _, m := range matches {

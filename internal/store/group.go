@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 )
 
 const (
@@ -16,7 +16,7 @@ const (
 // a time limit. One that fails stops no other.
 type Group struct {
 	ctx   context.Context
-	calls errgroup.Group
+	calls contain.Group
 }
 
 // NewGroup returns a Group whose calls end with ctx.

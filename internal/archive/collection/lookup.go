@@ -9,11 +9,10 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/harborlight/fairshare/internal/archive/cdx"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl/urlwords"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 )
 
 // parallelLookups is how many URLs of a batch are looked up at once.
@@ -72,7 +71,7 @@ func (r *Reader) Each(ctx context.Context, url string) iter.Seq2[Capture, error]
 func (r *Reader) Latest(ctx context.Context, urls []string, filter Filter) ([]Capture, error) {
 	found := make([]Capture, len(urls))
 	return found, r.read(ctx, func(parts []indexPart) error {
-		lookups, ctx := errgroup.WithContext(ctx)
+		lookups, ctx := contain.WithContext(ctx)
 		lookups.SetLimit(parallelLookups)
 		for i, url := range urls {
 			s, exact := spanOf(index.Named(url).ReplayURL()), index.Named(url).Name()

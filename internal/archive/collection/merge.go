@@ -8,12 +8,12 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -65,7 +65,7 @@ func (g Merger) Merge(ctx context.Context, name string, m Merge) (*wire.Collecti
 func (g Merger) open(ctx context.Context, memberships map[string]*wire.Membership) ([]crawlPart, error) {
 	crawls := make([]crawlPart, len(memberships))
 	o := &opener{index: g.Index, archives: g.Archives}
-	opens, ctx := errgroup.WithContext(ctx)
+	opens, ctx := contain.WithContext(ctx)
 	for i, id := range slices.Sorted(maps.Keys(memberships)) {
 		opens.Go(func() (err error) {
 			crawls[i], err = o.open(ctx, memberships[id].Now)

@@ -5,11 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
@@ -17,6 +15,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -157,7 +156,7 @@ func (r *Reader) partsOf(ctx context.Context, manifest *wire.CollectionManifest,
 	}
 	o := &opener{index: r.index, archives: r.archives}
 	parts := make([]indexPart, len(joined))
-	opens, ctx := errgroup.WithContext(ctx)
+	opens, ctx := contain.WithContext(ctx)
 	opens.SetLimit(parallelReads)
 	for i, m := range joined {
 		if known, ok := r.index.Cache().Get(viewKey(m.Now.Crawl)).(openedCrawl); ok && !afresh && known.serves(m) {
@@ -223,7 +222,7 @@ func (r *Reader) openCrawl(ctx context.Context, o *opener, m *wire.Membership) (
 // merged yields the rows of all parts in a span. It first has each find its place at the same time, which the cache then knows.
 func merged(ctx context.Context, parts []indexPart, s span) index.Rows {
 	sources := make([]index.Rows, len(parts))
-	var seeks sync.WaitGroup
+	var seeks contain.Tasks
 	for i, p := range parts {
 		rows := p.rows(ctx, s)
 		sources[i] = rows

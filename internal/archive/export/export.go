@@ -28,6 +28,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/leftout"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/sys/fair"
 	"github.com/harborlight/fairshare/internal/sys/lru"
 )
@@ -236,10 +237,10 @@ func (e *Exporter) build(key layoutKey, j job, layOut func(job) ([]piece, error)
 		for _, p := range j.parts {
 			e.views.hold(j.ctx, j.crawl.Tenant, p.view)
 		}
-		go func() {
+		contain.Go(func() {
 			defer cancel()
 			e.run(key, b, j, layOut)
-		}()
+		})
 	}
 	b.users++
 	b.abandon.Stop()
@@ -255,9 +256,6 @@ func (e *Exporter) build(key layoutKey, j job, layOut func(job) ([]piece, error)
 
 func (e *Exporter) run(key layoutKey, b *build, j job, layOut func(job) ([]piece, error)) {
 	defer func() {
-		if p := recover(); p != nil { // What one crawl has archived must not take the ledger down.
-			b.err = fmt.Errorf("export of %s panicked: %v", key.crawl, p)
-		}
 		e.mu.Lock()
 		defer e.mu.Unlock()
 		delete(e.builds, key)
@@ -268,7 +266,7 @@ func (e *Exporter) run(key layoutKey, b *build, j job, layOut func(job) ([]piece
 		close(b.done)
 	}()
 	b.err = e.building.Do(j.ctx, j.crawl.Tenant, func() (err error) {
-		b.pieces, err = layOut(j)
+		b.pieces, err = contain.Value(func() ([]piece, error) { return layOut(j) })
 		return err
 	})
 }

@@ -12,9 +12,8 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 )
 
 // originalsAtOnce is how many reads from the store one download may have open.
@@ -73,7 +72,7 @@ func originalRecords(j job, key string) iter.Seq2[chunk, error] {
 		ctx, cancel := context.WithCancel(j.ctx)
 		defer cancel()
 		records := j.index.Records(ctx, j.crawl.Originals).NeedingAll()
-		var reads errgroup.Group
+		var reads contain.Group
 		reads.SetLimit(originalsAtOnce)
 		held := j.newHolding()
 		defer held.release()

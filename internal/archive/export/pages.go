@@ -13,16 +13,14 @@ import (
 	"iter"
 	"slices"
 	"strings"
-	"sync"
 	"unicode/utf8"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/built"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/archive/warc"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 )
 
 // maxPageRecord is how much of a page's record is read for its text.
@@ -130,7 +128,7 @@ type pageReader struct{ records *archive.Records }
 
 func (p *pageReader) stream(j job, c *chunk, rows []index.Row, send func() bool) error {
 	records := make([][2][]byte, len(rows)) // a page's own, and its original
-	var reads errgroup.Group
+	var reads contain.Group
 	held, heldBytes := j.newHolding(), 0
 	defer held.release()
 	known := j.knownTexts(rows)
@@ -241,7 +239,7 @@ func (j job) knownTexts(rows []index.Row) []*string {
 	if j.view.Version < j.crawl.Version { // Scripts may have added to a page's text since.
 		return texts
 	}
-	var lookups sync.WaitGroup
+	var lookups contain.Tasks
 	for i, row := range rows {
 		id, e := j.unshift(index.Decode(row.Value))
 		if limit, _ := j.crawl.Text.limitOf(&e); j.crawl.Text.Known != nil && limit > 0 && e.Kind != index.KindRevisit {

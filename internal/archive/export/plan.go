@@ -17,12 +17,11 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -245,7 +244,7 @@ func (p *planner) readSome() error {
 	some := slices.Clone(p.unread[rest:])
 	p.unread = p.unread[:rest]
 	records, heldBytes := make([][2][]byte, len(some)), 2*int(p.memory)+len(p.unread)<<10
-	var reads errgroup.Group
+	var reads contain.Group
 	for i, page := range some {
 		for n, place := range page.places {
 			heldBytes += int(min(place.Length, maxPageRecord))

@@ -14,11 +14,10 @@ import (
 	"strings"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 )
 
 const (
@@ -256,7 +255,7 @@ func (r *review) connectFiles() error {
 }
 
 func inParallel(n int, work func(i int) error) error {
-	group, failed := errgroup.WithContext(context.Background())
+	group, failed := contain.WithContext(context.Background())
 	group.SetLimit(parallelRead)
 	for i := 0; i < n && failed.Err() == nil; i++ {
 		group.Go(func() error { return work(i) })

@@ -106,7 +106,9 @@ func (r *reader) merge(ctx context.Context) error {
 			return nil
 		})
 	}
-	_ = reads.Wait() // They have their errors in errs.
+	if err := reads.Wait(); err != nil { // A panic. The other errors are in errs.
+		return err
+	}
 	for i, err := range errs {
 		if errors.Is(err, pack.ErrDamaged) {
 			r.page.Damaged = append(r.page.Damaged, r.waiting[i].names()[0])

@@ -11,14 +11,13 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	archiveindex "github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 )
 
 const copiesReadAtOnce, copyPieceBytes = 16, 1 << 20
@@ -40,7 +39,7 @@ func (x *exam) eachUnspared(ctx context.Context, c ledger.Crawl, keep func(*arch
 			return s.Collections.IsReliable(home.Id, other.Crawl, other.Payload(other.Crawl).Crawl)
 		}), nil
 	}, x.successorsOf(ctx, c))
-	reads, ctx := errgroup.WithContext(ctx)
+	reads, ctx := contain.WithContext(ctx)
 	reads.SetLimit(copiesReadAtOnce)
 	copies := &copyReader{indexes: x.indexes, records: x.indexes.Records(ctx, x.ArchiveOf), large: make(chan struct{}, 1)}
 	var mu sync.Mutex

@@ -32,6 +32,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/sys/lru"
 	"github.com/harborlight/fairshare/internal/sys/strict"
 	"github.com/harborlight/fairshare/internal/sys/wait"
@@ -72,7 +73,7 @@ func Run(ctx context.Context, term *ledger.Term, dialer *fetch.Dialer, secrets l
 	c := &courier{term: term, secrets: secrets, dialer: dialer, relays: relays, receivers: lru.New(receiversBytes),
 		saved: wait.Paces{PerSecond: requestsPerSecond, Burst: requestBurst}, steady: wait.Paces{PerSecond: requestsPerSecond, Burst: requestsPerSecond},
 	}
-	var servers sync.WaitGroup
+	var servers contain.Tasks
 	defer servers.Wait()
 	stops := map[string]context.CancelFunc{}
 	return wait.Every(ctx, pollInterval, func() error {
@@ -87,7 +88,12 @@ func Run(ctx context.Context, term *ledger.Term, dialer *fetch.Dialer, secrets l
 			if stops[id] == nil {
 				serving, stop := context.WithCancel(ctx)
 				stops[id] = stop
-				servers.Go(func() { c.serve(serving, id) })
+				servers.Go(func() {
+					for serving.Err() == nil {
+						err := contain.Do(func() error { c.serve(serving, id); return nil })
+						wait.Sleep(serving, contain.Rest(err, 0))
+					}
+				})
 			}
 		}
 		return nil

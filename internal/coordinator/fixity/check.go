@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/archive"
@@ -17,6 +16,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -110,15 +110,15 @@ type batch struct {
 	refused atomic.Bool // the store has not taken a repair for which all pieces were at hand
 	unread  int         // lists, so that it may not know all objects
 	ctx     context.Context
-	objects *errgroup.Group
-	open    sync.WaitGroup // the same, but it can be waited for in between
+	objects *contain.Group
+	open    contain.Tasks // the same, but it can be waited for in between
 	mu      sync.Mutex
 	found   *wire.Findings
 }
 
 func (k *keeper) newBatch(ctx context.Context) *batch {
 	b := &batch{keeper: k, began: time.Now(), pace: func(int64) {}, only: func(string) bool { return true }, found: new(wire.Findings)}
-	b.objects, b.ctx = errgroup.WithContext(ctx)
+	b.objects, b.ctx = contain.WithContext(ctx)
 	b.objects.SetLimit(objectsAtOnce)
 	return b
 }

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
@@ -31,10 +32,10 @@ func (c *crew) start(ctx context.Context, key string, task func() error) {
 	}
 	c.running.Go(func() {
 		defer c.busy.Delete(key)
-		err := task()
+		err := contain.Do(task)
 		if c.room.Release(1); err != nil {
 			c.complain(ctx, c.name, err)
-			wait.Sleep(ctx, failureRest)
+			wait.Sleep(ctx, contain.Rest(err, failureRest))
 		}
 	})
 }

@@ -12,7 +12,6 @@ package fixity
 import (
 	"context"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +22,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
@@ -67,7 +67,7 @@ type keeper struct {
 	main, replica *side
 	replicaIsUp   atomic.Bool
 	verifying     *rate.Limiter
-	running       sync.WaitGroup
+	running       contain.Tasks
 	complaints    rate.Sometimes
 }
 
@@ -93,7 +93,7 @@ func Run(ctx context.Context, cfg Config) error {
 	<-ctx.Done()
 	// A folder on a server that has gone can hang for ever, and the next term must not wait for that.
 	ended := wait.NewSignal()
-	go func() { k.running.Wait(); ended.Raise() }()
+	contain.Go(func() { k.running.Wait(); ended.Raise() })
 	ended.Await(context.WithoutCancel(ctx), time.Now().Add(100*time.Millisecond))
 	return ctx.Err()
 }
@@ -101,7 +101,9 @@ func Run(ctx context.Context, cfg Config) error {
 func (k *keeper) repeat(ctx context.Context, name string, step func(context.Context) error) {
 	k.running.Go(func() {
 		for wait.Sleep(ctx, lookInterval) {
-			k.complain(ctx, name, step(ctx))
+			err := contain.Do(func() error { return step(ctx) })
+			k.complain(ctx, name, err)
+			wait.Sleep(ctx, contain.Rest(err, 0))
 		}
 	})
 }

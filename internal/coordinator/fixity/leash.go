@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 )
 
 var errHangs = errors.New("the replica does not answer")
@@ -52,9 +53,9 @@ func onLeash[T any](l *leash, call func() (T, error)) (none T, _ error) {
 	}
 	var value T
 	done := make(chan error)
-	go func() {
+	contain.Go(func() {
 		var err error
-		value, err = call()
+		value, err = contain.Value(call)
 		select {
 		case done <- err:
 		case <-cut:
@@ -62,7 +63,7 @@ func onLeash[T any](l *leash, call func() (T, error)) (none T, _ error) {
 				late.Close()
 			}
 		}
-	}()
+	})
 	select {
 	case err := <-done:
 		return value, err
@@ -144,7 +145,7 @@ func (b *leashedBody) Read(p []byte) (int, error) {
 // Close leaves a body that is still being read to its context, and to the garbage collector.
 func (b *leashedBody) Close() error {
 	if !b.lost {
-		go b.body.Close()
+		contain.Go(func() { b.body.Close() })
 	}
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -32,10 +33,10 @@ func (k *keeper) keepPatrolling(ctx context.Context) {
 		pause = min(rest, lookInterval)
 	}
 	for wait.Sleep(ctx, pause) {
-		next, err := k.patrol(ctx)
+		next, err := contain.Value(func() (time.Time, error) { return k.patrol(ctx) })
 		k.complain(ctx, "check sealed files", err)
 		if pause = time.Until(next); err != nil {
-			pause = max(rest, lookInterval)
+			pause = contain.Rest(err, max(rest, lookInterval))
 		} else if pause > 0 {
 			pause = max(rest, min(pause, k.Period/20))
 		}

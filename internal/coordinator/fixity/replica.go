@@ -15,7 +15,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/archive"
@@ -24,6 +23,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -70,7 +70,7 @@ func (k *keeper) startReplicating(ctx context.Context) {
 	r.owned = newOwnedReplica(k.Store, r.leash)
 	k.replica = newSide(r.owned, func(ctx context.Context) error { return r.answers(ctx, r.leash) })
 	k.running.Go(func() {
-		_ = r.connect(ctx) // at once, so that the term's first check can restore
+		_ = contain.Do(func() error { return r.connect(ctx) }) // at once, so that the term's first check can restore
 		k.repeat(ctx, "reach the replica", r.connect)
 	})
 	k.repeat(ctx, "note how far the replica is behind", r.noteLag)
@@ -373,7 +373,7 @@ func (r *replicator) fill(ctx context.Context) error {
 		for _, t := range tombstones {
 			deleted[t.ID] = true
 		}
-		var crawls errgroup.Group
+		var crawls contain.Group
 		crawls.SetLimit(crewSize)
 		for id := range deleted {
 			crawls.Go(func() error {

@@ -10,6 +10,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/search/segment"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -96,7 +97,7 @@ func (d *Dispatcher) planLocked() {
 		a.again, d.planners[tenant] = time.Time{}, true
 		ctx := d.ctx
 		d.planning.Go(func() {
-			state, err := d.read(ctx, a.collection)
+			state, err := contain.Value(func() (indexState, error) { return d.read(ctx, a.collection) })
 			d.mu.Lock()
 			defer d.mu.Unlock()
 			delete(d.planners, tenant)
@@ -159,7 +160,7 @@ func (d *Dispatcher) read(ctx context.Context, c *wire.CollectionRecord) (s inde
 func (d *Dispatcher) reviseLocked(a *agenda, s indexState, err error) {
 	a.due = nil
 	if err != nil || s.record != nil && d.cfg.StoreIsFull != nil && d.cfg.StoreIsFull() {
-		a.replanAt(time.Now().Add(replanAfter))
+		a.replanAt(time.Now().Add(contain.Rest(err, replanAfter)))
 	} else if s.record != nil {
 		a.addPortions(s)
 		a.addMerges(s)

@@ -18,6 +18,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/timing"
@@ -54,7 +55,7 @@ type Dispatcher struct {
 	cfg      Config
 	index    *archive.Index
 	garbage  *garbage
-	planning sync.WaitGroup
+	planning contain.Tasks
 
 	mu       sync.Mutex
 	ctx      context.Context    // of the term; nil until Plan has been called
@@ -166,7 +167,7 @@ func (d *Dispatcher) finish(term context.Context, t *task, report *wire.SearchWo
 		isFinal := func(err error) bool { return !errors.Is(err, ledger.ErrUnavailable) }
 		err = wait.Retry(ctx, isFinal, func() error {
 			if t.Portion == nil {
-				return d.replace(ctx, id, t.inputs(), made)
+				return contain.Do(func() error { return d.replace(ctx, id, t.inputs(), made) })
 			}
 			return d.cfg.Term.Update(ctx, func(s *rules.State, tx *rules.Tx) { s.Segments.Add(tx, id, made) })
 		})

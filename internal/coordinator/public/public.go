@@ -29,6 +29,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/search"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/sys/lru"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -291,10 +292,10 @@ func (r *request) archive(crawl string) archive.Source {
 // watch cuts the answer when it must not go on, until stop is called.
 func (r *request) watch() (stop func()) {
 	ctx, cancel := context.WithCancel(r.ctx)
-	var watcher sync.WaitGroup
+	var watcher contain.Tasks
 	watcher.Go(func() {
 		for wait.Sleep(ctx, recheckEvery) {
-			if err := r.recheck(ctx); err != nil && ctx.Err() == nil {
+			if err := contain.Do(func() error { return r.recheck(ctx) }); err != nil && ctx.Err() == nil {
 				r.cut(err)
 				r.reply.abort()
 			}

@@ -8,8 +8,6 @@ import (
 	"net/http"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/archive/index"
@@ -18,6 +16,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/search/words"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 )
 
 const sitesListed, parallelLookups, maxSiteWords = 50, 8, 256
@@ -59,7 +58,7 @@ func (r *request) showSites(ctx context.Context) error {
 	if len(sites) > sitesListed {
 		sites, next = sites[:sitesListed], site.Order(sites[sitesListed-1].URL)
 	}
-	lookups, ctx := errgroup.WithContext(ctx)
+	lookups, ctx := contain.WithContext(ctx)
 	lookups.SetLimit(parallelLookups)
 	for i := range sites {
 		lookups.Go(func() error { return r.findLastCapture(ctx, &sites[i]) })

@@ -17,6 +17,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -41,7 +42,7 @@ type indexer struct {
 	index   *archive.Index
 	blocks  *rate.Limiter // which serves merges in turn
 	tables  *tableKeeper
-	running sync.WaitGroup
+	running contain.Tasks
 
 	mu           sync.Mutex
 	seen         int64 // the revision up to which changes are in due
@@ -127,8 +128,8 @@ func (x *indexer) step(ctx context.Context, id string) (worked, waits bool) {
 		if err != nil {
 			return false, false
 		}
-		did, err := work(ctx, index)
-		if did && x.note(ctx, index.Collection, err) {
+		did, err := contain.Value(func() (bool, error) { return work(ctx, index) })
+		if (did || errors.Is(err, contain.ErrPanic)) && x.note(ctx, index.Collection, err) {
 			return false, true
 		}
 		worked = worked || did
@@ -148,7 +149,7 @@ func (x *indexer) note(ctx context.Context, c *wire.CollectionRecord, err error)
 	x.locked(func() {
 		times := x.failed[blamed].times
 		if delete(x.failed, blamed); err != nil && ctx.Err() == nil {
-			x.failed[blamed] = failedExam{times + 1, time.Now().Add(wait.Backoff(times, firstIndexRest, longest))}
+			x.failed[blamed] = failedExam{times + 1, time.Now().Add(contain.Rest(err, wait.Backoff(times, firstIndexRest, longest)))}
 			x.cfg.Log.Info("cannot merge a collection's index for now", "tenant", c.Tenant, "collection", c.Name, "error", err)
 		}
 	})
@@ -190,7 +191,7 @@ func (x *indexer) mergeSome(ctx context.Context, index rules.Index) (bool, error
 				merge := x.mergeLocked(ctx, c, m)
 				x.large[c.Tenant] = true
 				x.running.Go(func() {
-					x.note(ctx, c, merge())
+					x.note(ctx, c, contain.Do(merge))
 					x.locked(func() { delete(x.large, c.Tenant); x.addDueLocked(c.Tenant, c.Id) })
 				})
 			}

@@ -13,6 +13,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
@@ -34,7 +35,7 @@ type examiner struct {
 	catalog catalog.Catalog
 	retirer *retirer
 	index   *archive.Index
-	running sync.WaitGroup
+	running contain.Tasks
 
 	mu      sync.Mutex
 	busy    map[string]bool // by tenant
@@ -93,7 +94,7 @@ func (e *examiner) examineAll(ctx context.Context, kept ledger.Kept, tenant stri
 		if decided[id] || time.Since(began) > examineInterval {
 			continue
 		}
-		needs, err := e.examine(ctx, kept, id)
+		needs, err := contain.Value(func() (map[string]*catalog.Remains, error) { return e.examine(ctx, kept, id) })
 		for id := range needs {
 			decided[id] = true
 		}
@@ -123,7 +124,7 @@ func (e *examiner) note(ctx context.Context, id string, err error) {
 	if isDamage(err) {
 		longest = longestExamRest
 	}
-	e.failed[id] = failedExam{times + 1, time.Now().Add(wait.Backoff(times, firstExamRest, longest))}
+	e.failed[id] = failedExam{times + 1, time.Now().Add(contain.Rest(err, wait.Backoff(times, firstExamRest, longest)))}
 	e.cfg.Log.Info("a deleted crawl's files stay, since it is not known yet whether others need them", "crawl", id, "error", err)
 }
 

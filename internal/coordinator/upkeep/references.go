@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
@@ -18,7 +19,7 @@ type matcher struct {
 	cfg     Config
 	catalog catalog.Catalog
 	index   *archive.Index
-	running sync.WaitGroup
+	running contain.Tasks
 
 	mu     sync.Mutex
 	busy   map[string]bool // by tenant
@@ -58,11 +59,11 @@ func (m *matcher) takeTurn(ctx context.Context, ids []string) {
 		if read == nil {
 			continue
 		}
-		_, err := m.catalog.Match(ctx, id, read, m.index)
+		err := contain.Do(func() error { _, err := m.catalog.Match(ctx, id, read, m.index); return err })
 		m.mu.Lock()
 		times := m.failed[id].times
 		if delete(m.failed, id); err != nil && ctx.Err() == nil {
-			m.failed[id] = failedExam{times + 1, time.Now().Add(wait.Backoff(times, time.Second, time.Minute))}
+			m.failed[id] = failedExam{times + 1, time.Now().Add(contain.Rest(err, wait.Backoff(times, time.Second, time.Minute)))}
 			m.cfg.Log.Info("it is not known yet what references a crawl has that has left its collection", "crawl", id, "error", err)
 		}
 		m.mu.Unlock()

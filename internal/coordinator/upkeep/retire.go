@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/harborlight/fairshare/internal/archive"
@@ -18,6 +17,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -264,7 +264,7 @@ func (r *retirer) deleteOrphans(ctx context.Context, id string, files []*wire.Se
 }
 
 func deleteAll(ctx context.Context, s store.Store, names []string) error {
-	deletes, ctx := errgroup.WithContext(ctx)
+	deletes, ctx := contain.WithContext(ctx)
 	deletes.SetLimit(1 + min(len(names)/16, 15)) // Most crawls have few, and many crawls go at once.
 	for _, name := range names {
 		deletes.Go(func() error {

@@ -35,6 +35,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/indexing"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -226,13 +227,16 @@ func (k *Keeper) repeat(ctx context.Context, name string, pause time.Duration, s
 func (k *Keeper) whenever(ctx context.Context, name string, due func(context.Context) bool, step func(context.Context) error) error {
 	var warned time.Time
 	for due(ctx) {
-		err := step(ctx)
+		err := contain.Do(func() error { return step(ctx) })
 		if errors.Is(err, ledger.ErrDeposed) {
 			return err
 		}
 		if err != nil && ctx.Err() == nil && time.Since(warned) > time.Minute {
 			warned = time.Now()
 			k.cfg.Log.Warn("cannot "+name+" for now", "error", err)
+		}
+		if errors.Is(err, contain.ErrPanic) {
+			wait.Sleep(ctx, contain.Rest(err, 0))
 		}
 	}
 	return ctx.Err()

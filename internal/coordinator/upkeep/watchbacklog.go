@@ -19,6 +19,7 @@ import (
 	"github.com/harborlight/fairshare/internal/partition"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -39,7 +40,7 @@ const (
 type backlogKeeper struct {
 	cfg     Config
 	indexer *indexer
-	running sync.WaitGroup
+	running contain.Tasks
 
 	mu     sync.Mutex
 	turns  map[backlogLane]bool
@@ -96,10 +97,11 @@ func (k *backlogKeeper) takeTurn(ctx context.Context, lane backlogLane, all []ru
 		k.mu.Lock()
 		failures := k.failed[first].times
 		k.mu.Unlock()
-		if err := k.update(ctx, all[0], end, failures); err != nil && ctx.Err() == nil {
+		err := contain.Do(func() error { return k.update(ctx, all[0], end, failures) })
+		if err != nil && ctx.Err() == nil {
 			k.cfg.Log.Info("cannot add an ended crawl to its collection's backlog for now", "crawl", first, "error", err)
 			k.mu.Lock()
-			k.failed[first] = failedExam{failures + 1, time.Now().Add(wait.Backoff(failures, backlogInterval, time.Minute))}
+			k.failed[first] = failedExam{failures + 1, time.Now().Add(contain.Rest(err, wait.Backoff(failures, backlogInterval, time.Minute)))}
 			k.mu.Unlock()
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
@@ -126,6 +127,7 @@ func (m *Mirror[S]) IsAttached() bool {
 func (m *Mirror[S]) View(read func(S)) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
+	defer contain.Never()
 	read(m.state)
 }
 
@@ -133,15 +135,16 @@ func (m *Mirror[S]) View(read func(S)) {
 func (m *Mirror[S]) Exclusive(change func(S)) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	defer contain.Never()
 	change(m.state)
 }
 
 // Await waits until the mirror is attached and its state passes a test.
 func (m *Mirror[S]) Await(ctx context.Context, test func(S) bool) error {
 	for {
-		m.mu.RLock()
-		passed, advanced := m.attached && test(m.state), m.advanced.Next()
-		m.mu.RUnlock()
+		var passed bool
+		var advanced <-chan struct{}
+		m.View(func(state S) { passed, advanced = m.attached && test(state), m.advanced.Next() })
 		if passed {
 			return nil
 		}

@@ -5,9 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 )
 
 const (
@@ -115,7 +114,7 @@ func (r Reader) allRows(ctx context.Context, kind string) ([]index.Row, error) {
 
 // inStretches calls see with each such row, from a goroutine for each stretch.
 func (r Reader) inStretches(ctx context.Context, kind string, see func(stretch int, row index.Row)) error {
-	reads, ctx := errgroup.WithContext(ctx)
+	reads, ctx := contain.WithContext(ctx)
 	reads.SetLimit(parallelStretches)
 	for from := int64(0); from < r.Segment.Versions; from += cardsPerStretch {
 		reads.Go(func() error {

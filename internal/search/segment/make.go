@@ -16,7 +16,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
@@ -26,6 +25,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/archive/warc"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/web/pagetext"
 	"github.com/harborlight/fairshare/internal/web/pdftext"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -122,7 +122,7 @@ func (k *making) readPages(ctx context.Context) (until int64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	pages, ctx := errgroup.WithContext(ctx)
+	pages, ctx := contain.WithContext(ctx)
 	pages.SetLimit(pagesInHand)
 	own := &neighbours{open: func() (*archive.Reader, error) { return archive.Open(ctx, k.Store, k.Archives(p.Crawl)) }, lastEnd: -nearBytes}
 	defer own.close()
@@ -163,7 +163,7 @@ func (k *making) heldBytes() int64 {
 
 // begin sets the work on one page going. A careful job does it at once.
 // So does any job for a PDF, which may take longer than a whole portion should.
-func (k *making) begin(ctx context.Context, pages *errgroup.Group, own *neighbours, e index.Entry, kind Kind) (err error) {
+func (k *making) begin(ctx context.Context, pages *contain.Group, own *neighbours, e index.Entry, kind Kind) (err error) {
 	if kind == Gone || slices.Contains(k.job.Skip, e.Offset) {
 		k.add(e, kind, "", "", built.Text{}, kind != Gone)
 		return nil

@@ -6,9 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 )
 
 // stripeDocs bounds the entries that a stripe reads of any word, to some hundreds of KB for ordinary pages.
@@ -30,7 +29,7 @@ type phrase struct {
 func (p *phrase) key() listKey { return listKey{p.table.Name, stem{word: strings.Join(p.words, " ")}} }
 
 // start gives each candidate the least weight of the words.
-func (p *phrase) start(ctx context.Context, checks *errgroup.Group) {
+func (p *phrase) start(ctx context.Context, checks *contain.Group) {
 	if *p.result, p.isKnown = p.table.Cache.Get(p.key()).(list); p.isKnown {
 		return
 	}
@@ -78,7 +77,7 @@ func (p *phrase) finish() {
 
 // check reads the words' places in step, so it holds a few rows of each word, however long the documents are.
 func (p *phrase) check(ctx context.Context, stripe list) error {
-	reads, reading := errgroup.WithContext(ctx)
+	reads, reading := contain.WithContext(ctx)
 	streams, last := map[string]*stream{}, int(stripe.docs[len(stripe.docs)-1])
 	order := make([]*stream, len(p.words))
 	for i, word := range p.words {

@@ -6,10 +6,9 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/search/query"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/sys/lru"
 )
 
@@ -56,7 +55,7 @@ func Read(ctx context.Context, q *query.Query, tables []Table, pay Payer) (*Post
 	p.terms = append(p.terms, q.None...)
 
 	words := make([]map[stem]*list, len(tables))
-	reads, reading := errgroup.WithContext(ctx)
+	reads, reading := contain.WithContext(ctx)
 	reads.SetLimit(parallelReads)
 	for i, t := range tables {
 		words[i] = map[stem]*list{}
@@ -78,7 +77,7 @@ func Read(ctx context.Context, q *query.Query, tables []Table, pay Payer) (*Post
 	}
 
 	var phrases []*phrase
-	reads, reading = errgroup.WithContext(ctx)
+	reads, reading = contain.WithContext(ctx)
 	reads.SetLimit(parallelReads)
 	for i, t := range tables {
 		p.lists[i] = make([]list, len(p.terms))

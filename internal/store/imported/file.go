@@ -13,11 +13,11 @@ import (
 	"sort"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -152,7 +152,7 @@ type Writer struct {
 	name func(piece int) string
 	next []byte
 	size int64
-	puts *errgroup.Group
+	puts *contain.Group
 	sane context.Context // ends when a put has failed
 }
 
@@ -183,7 +183,7 @@ func (w *Writer) Write(p []byte) (int, error) {
 
 func (w *Writer) put() {
 	if w.puts == nil {
-		w.puts, w.sane = errgroup.WithContext(w.ctx)
+		w.puts, w.sane = contain.WithContext(w.ctx)
 		w.puts.SetLimit(parallelPuts)
 	}
 	piece, ctx := pack.NewWriter(w.name(len(w.pieces))), w.sane

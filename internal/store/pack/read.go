@@ -9,12 +9,12 @@ import (
 	"sort"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -103,7 +103,7 @@ type Log struct {
 // no damage, so the crawl waits, with all its objects, for the newer release.
 func ReadLog(ctx context.Context, s store.Store, position *wire.Position) (*Log, error) {
 	pieces := make([][]byte, len(position.GetLog()))
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := contain.WithContext(ctx)
 	for i, ref := range position.GetLog() {
 		group.Go(func() (err error) {
 			pieces[i], err = Read(ctx, s, ref)

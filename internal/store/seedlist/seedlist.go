@@ -16,12 +16,12 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/gzip"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/seedfile"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
@@ -55,7 +55,7 @@ type Archived struct{ io.Reader }
 
 // Write stores the seeds of a text, as package seedfile finds them. If it fails, some parts may be left to Delete.
 func Write(ctx context.Context, objects store.Store, id string, text io.Reader, partTimeout time.Duration, poller *wait.Poller) (Summary, error) {
-	uploads, ctx := errgroup.WithContext(ctx)
+	uploads, ctx := contain.WithContext(ctx)
 	uploads.SetLimit(partsAtOnce)
 	var (
 		list          Summary

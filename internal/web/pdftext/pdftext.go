@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/harborlight/fairshare/internal/sys/contain"
 )
 
 const (
@@ -74,11 +76,11 @@ func (r *Reader) Read(ctx context.Context, tenant string, request Request) (Docu
 	}
 	var doc Document
 	done := make(chan error, 1)
-	go func() { // The turn lasts as long as the work, even if nobody waits for that any more.
+	contain.Go(func() { // The turn lasts as long as the work, even if nobody waits for that any more.
 		defer leave()
 		defer r.lanes.Release(1)
-		done <- r.ask(request, &doc)
-	}()
+		done <- contain.Do(func() error { return r.ask(request, &doc) })
+	})
 	select {
 	case <-ctx.Done():
 		return Document{}, ctx.Err()

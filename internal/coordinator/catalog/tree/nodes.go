@@ -16,11 +16,11 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/sys/lru"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -163,7 +163,7 @@ func Each(n int, do func(i int) error) error {
 	if n == 1 {
 		return do(0)
 	}
-	var calls errgroup.Group
+	var calls contain.Group
 	calls.SetLimit(readsAtOnce)
 	for i := range n {
 		calls.Go(func() error { return do(i) })

@@ -10,14 +10,13 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/gate"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -153,7 +152,7 @@ func (s *Service) borrowersKnow(ctx context.Context, partitions []string) bool {
 	stopped := time.Now().Add(timing.BorrowerStopsAfter)
 	asking, cancel := context.WithDeadline(ctx, stopped)
 	defer cancel()
-	var calls errgroup.Group
+	var calls contain.Group
 	for _, id := range partitions {
 		calls.Go(func() error {
 			holder := ledger.Ask(s.cfg.Ledger, (*rules.Crawls).Holding, id).Address

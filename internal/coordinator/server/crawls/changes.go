@@ -8,13 +8,12 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
@@ -198,7 +197,7 @@ func (s *Service) AwaitTenant(ctx context.Context, tenant string) error {
 	written := time.Now()
 	asking, cancel := context.WithTimeout(ctx, timing.AwaitHolderFor)
 	defer cancel()
-	var calls errgroup.Group
+	var calls contain.Group
 	var seized time.Time
 	for id, version := range ledger.Ask(s.cfg.Ledger, (*rules.Crawls).StartedBy, tenant) {
 		holdings := ledger.Ask(s.cfg.Ledger, (*rules.Crawls).Holdings, id)
@@ -228,7 +227,7 @@ func (s *Service) outwaitHolder(ctx context.Context, written time.Time) error {
 
 // holdersConfirm reports whether the holders of a crawl's partitions say in time that they follow a version. A root makes no requests, and is not asked.
 func (s *Service) holdersConfirm(ctx context.Context, holdings []rules.Holding, version int64) bool {
-	var calls errgroup.Group
+	var calls contain.Group
 	for _, h := range holdings {
 		if h.Address != "" && (h.Partition.IsPart() || len(holdings) == 1) {
 			calls.Go(func() error {

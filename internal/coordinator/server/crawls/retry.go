@@ -13,6 +13,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store/seedlist"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 )
 
 type retryInput struct {
@@ -79,16 +80,16 @@ func (s *Service) RetryCrawl(ctx context.Context, caller httpapi.Caller, id stri
 		defer seeds.Close()
 		reading, fail := context.WithCancelCause(ctx)
 		defer fail(nil)
-		go func() {
-			err := plan.writeSeeds(ctx, w)
+		contain.Go(func() {
+			err := contain.Do(func() error { return plan.writeSeeds(ctx, w) })
 			if err == nil && plan.short != nil {
-				err = plan.writeScope(ctx, w)
+				err = contain.Do(func() error { return plan.writeScope(ctx, w) })
 			}
 			if err != nil {
 				fail(err) // or it would pass for a fault of the list's text
 			}
 			w.CloseWithError(err)
-		}()
+		})
 		list, err := s.storeSeeds(reading, caller.Call, old.Record.Tenant, seedlist.Archived{Reader: seeds}, uploadTimeout)
 		if err != nil {
 			return api.Crawl{}, cmp.Or(context.Cause(reading), err)

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -16,6 +15,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
@@ -61,7 +61,7 @@ func (s *Service) previewExclusion(ctx context.Context, caller httpapi.Caller, i
 	}
 	frontiers, first := ledger.Ask(s.cfg.Ledger, (*rules.Crawls).Frontiers, c), rand.IntN(len(leases))
 	previews := make([]*wire.PreviewReply, len(frontiers))
-	calls, ctx := errgroup.WithContext(ctx)
+	calls, ctx := contain.WithContext(ctx)
 	for i, position := range frontiers {
 		calls.Go(func() (err error) {
 			inspector := rpc.NewInspectorClient(s.cfg.Network.Conn(leases[(first+i)%len(leases)].Lease.Address))

@@ -5,10 +5,10 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"sync"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
@@ -57,11 +57,13 @@ func (router *Router) checkCaller(r *http.Request, rt Route) (Caller, error) {
 func (router *Router) cutOnRecall(r *http.Request, rt Route, arrived time.Time) (stop func()) {
 	ctx, cancel := context.WithCancel(r.Context())
 	r = r.Clone(ctx) // handlers change their headers
-	var watcher sync.WaitGroup
+	var watcher contain.Tasks
 	watcher.Go(func() {
 		for wait.Sleep(ctx, recheckEvery) {
 			// Each check counts as a new request, or the barrier of the last check would serve this one too.
-			_, err := router.cfg.Authenticator.Authenticate(r, consistencyFor(r, rt), rt.Accepts, arrived)
+			_, err := contain.Value(func() (Caller, error) {
+				return router.cfg.Authenticator.Authenticate(r, consistencyFor(r, rt), rt.Accepts, arrived)
+			})
 			if err = cmp.Or(err, router.checkContact()); errors.Is(err, ErrUnauthorized) || err != nil && ctx.Err() == nil && !rt.changes() {
 				connOf(r).cut()
 				return

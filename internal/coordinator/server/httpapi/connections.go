@@ -18,6 +18,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/sys/lobby"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 )
@@ -85,6 +86,7 @@ func serve(ctx context.Context, listener *apiListener, handshakesPerSecond int, 
 				WriteProblem(w, newProblem(http.StatusRequestHeaderFieldsTooLarge, "the request has too many header fields"))
 				return
 			}
+			defer reportPanic()
 			tcp, ok := c.socket.(*net.TCPConn)
 			if !ok || r.ProtoAtLeast(1, 1) {
 				handler.ServeHTTP(w, r)
@@ -114,6 +116,16 @@ func serve(ctx context.Context, listener *apiListener, handshakesPerSecond int, 
 		listener.secure = lobby.PaceHandshakes(listener.secure, handshakesPerSecond)
 	}
 	return server.Serve(listener)
+}
+
+// reportPanic warns the operator of a handler's panic. Then it has the server cut the answer, of which a part may have been sent.
+func reportPanic() {
+	if cause := recover(); cause != nil {
+		if cause != http.ErrAbortHandler {
+			_ = contain.Report(cause)
+		}
+		panic(http.ErrAbortHandler)
+	}
 }
 
 type apiListener struct {

@@ -21,6 +21,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 )
 
 const (
@@ -102,6 +103,8 @@ func Status(err error) int {
 		return http.StatusConflict
 	case errors.Is(err, ledger.ErrRefused), errors.Is(err, export.ErrBusy):
 		return http.StatusTooManyRequests
+	case errors.Is(err, contain.ErrPanic): // Clients do not repeat this, and it would panic again.
+		return http.StatusInternalServerError
 	}
 	return http.StatusServiceUnavailable
 }
@@ -113,6 +116,9 @@ func (ps Problems) For(operation string, err error) *huma.ErrorModel {
 	switch {
 	case field != nil:
 		p.Detail, p.Errors = field.Error(), []*huma.ErrorDetail{{Location: field.Location, Message: field.Message}}
+	case errors.Is(err, contain.ErrPanic):
+		ps.Log.Warn("an API call failed", "operation", operation, "error", err)
+		p.Detail = contain.ErrPanic.Error()
 	case p.Status != http.StatusServiceUnavailable, errors.Is(err, ErrUnavailable), errors.Is(err, ErrIncomplete),
 		errors.Is(err, ledger.ErrReindexing), errors.Is(err, collection.ErrBehind), errors.Is(err, collection.ErrChanged):
 	case store.ColdObject(err) != "":

@@ -16,7 +16,6 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/api"
@@ -26,6 +25,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
@@ -238,7 +238,7 @@ var errReplaced = fmt.Errorf("%w: a file of this page has just been replaced by 
 // addChecksums gives them to a page's files that were sealed without. It returns the names of those that are damaged, or have just been deleted.
 func (s *Service) addChecksums(ctx context.Context, caller httpapi.Caller, page *catalog.FilePage) (unreadable map[string]bool, _ error) {
 	errs := make([]error, len(page.Files))
-	var reads errgroup.Group
+	var reads contain.Group
 	reads.SetLimit(checksumReads)
 	for i, f := range page.Files {
 		if f.Sha1 != nil {
@@ -254,7 +254,9 @@ func (s *Service) addChecksums(ctx context.Context, caller httpapi.Caller, page 
 			return nil
 		})
 	}
-	_ = reads.Wait() // see errs
+	if err := reads.Wait(); err != nil { // A panic. The other errors are in errs.
+		return nil, err
+	}
 	unreadable = map[string]bool{}
 	for i, f := range page.Files {
 		isKept := ledger.Ask(s.cfg.Ledger, (*rules.Catalog).IsKept, f.Crawl) && !ledger.View(s.cfg.Ledger, func(state *rules.State) bool { return state.Catalog.HidesFiles(caller.ListsFor(""), f.Crawl) })

@@ -18,6 +18,7 @@ import (
 	"github.com/harborlight/fairshare/internal/search"
 	"github.com/harborlight/fairshare/internal/search/segment"
 	"github.com/harborlight/fairshare/internal/search/words"
+	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -41,7 +42,7 @@ type count struct {
 
 // CountChanges runs until ctx ends. Each tenant has one step under way at most, and pays for it as for a search. Its crawls take turns.
 func (s *Service) CountChanges(ctx context.Context, term *ledger.Term, log *slog.Logger) error {
-	var steps sync.WaitGroup
+	var steps contain.Tasks
 	defer steps.Wait()
 	var busy sync.Map // the tenants whose counts belong to a step
 	counts := map[string]*count{}
@@ -79,14 +80,14 @@ func (s *Service) step(ctx context.Context, term *ledger.Term, c *count, log *sl
 	defer cancel()
 	err := s.cfg.Limiters.AwaitTurn(ctx, c.Tenant, httpapi.Counts)
 	if err == nil {
-		err = s.countSome(ctx, c)
+		err = contain.Do(func() error { return s.countSome(ctx, c) })
 	}
 	if err == nil && c.cursor == "" {
 		pages := c.pages
 		c.pages, err = 0, term.Update(ctx, func(state *rules.State, t *rules.Tx) { state.Webhooks.NoteCount(t, c.Event, pages) })
 	}
 	if err != nil {
-		rest := min(max(time.Since(httpapi.TimeOf(c.At))/4, shortestRest), longestRest)
+		rest := contain.Rest(err, min(max(time.Since(httpapi.TimeOf(c.At))/4, shortestRest), longestRest))
 		if c.due = time.Now().Add(rest); rest == longestRest && !errors.Is(err, errNotIndexed) {
 			log.Info("cannot count a crawl's changed pages for now", "tenant", c.Tenant, "crawl", c.Crawl, "error", err)
 		}
