@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -33,7 +34,7 @@ func (j *task) noteBuilt(ctx context.Context, name string, document record, resu
 	}
 	hide := func(text string) string { return strings.ToValidUTF8(session.HideInText(text), "") }
 	if lines := built.Beyond(pagetext.Of(source), shown.Lines, built.MaxBytes); lines != "" {
-		text.Title, text.Lines, text.Sources = hide(shown.Title), hide(lines), string(j.sourcesOf(ctx, watched.opened(), result.Needed, session))
+		text.Title, text.Lines, text.Sources = hide(shown.Title), hide(lines), string(j.sourcesOf(ctx, watched.opened(), slices.Concat(result.Needed, result.Styles), session))
 	}
 	if text.Lines != "" || text.Embeds != "" || text.Links != "" {
 		text.Page, j.Built = c.Offset, text
@@ -67,8 +68,9 @@ func (j *task) seedsLinks() string {
 	return strings.ToValidUTF8(strings.Join(urls, "\n"), "")
 }
 
-// wordless matches the types of pictures, sounds, films, fonts and styles.
-var wordless = regexp.MustCompile(`(?i)^(image/|audio/|video/|font/|application/(x-)?font|text/css)`)
+// wordless matches the types in which a page holds no words for a script to read. Any other type counts as a source.
+// A drawing in SVG is a document, and a style sheet can have words in its variables.
+var wordless = regexp.MustCompile(`(?i)^(image/(a?png|p?jpe?g|gif|webp|avif|jxl|bmp|tiff|x-icon|vnd\.microsoft\.icon)|audio/|video/|font/|application/(x-)?font)`)
 
 // sourcesOf returns the URLs from which a page's scripts may have taken words, apart from the page's own.
 // Whatever the scripts needed counts, of any type. What they needed and nobody opened has come from the window's cache.

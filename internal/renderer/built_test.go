@@ -62,7 +62,7 @@ func TestAPagesTextHasWhatItsScriptsBuiltButNoOtherPagesWordsAndNoSecret(t *test
 	wantInNoOutput(t, web.Cluster, done, secret)
 }
 
-func TestBuiltTextNamesItsSourcesOnAnyHostButNoPictureOrStyle(t *testing.T) {
+func TestBuiltTextNamesItsSourcesOnAnyHostButNoPhotograph(t *testing.T) {
 	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
 		serve := func(kind, body string) {
 			w.Header().Set("Content-Type", kind)
@@ -71,13 +71,15 @@ func TestBuiltTextNamesItsSourcesOnAnyHostButNoPictureOrStyle(t *testing.T) {
 		}
 		switch r.URL.Path {
 		case "/", "/second":
-			serve("text/html", `<!DOCTYPE html><link rel=stylesheet href=/s.css><img src=/p.png><a href=/second>Next</a><div id=app></div><script src=/app.js></script>`)
+			serve("text/html", `<!DOCTYPE html><link rel=stylesheet href=/s.css><img src=/p.png><object data=/chart.svg></object><a href=/second>Next</a><div id=app></div><script src=/app.js></script>`)
 		case "/app.js":
 			serve("text/javascript", `fetch("http://b.test/data").then(r => r.text()).then(text => (app.textContent = text))`)
 		case "/data":
 			serve("text/plain", "levee")
 		case "/s.css":
 			serve("text/css", "p {}")
+		case "/chart.svg":
+			serve("image/svg+xml", `<svg xmlns="http://www.w3.org/2000/svg"/>`)
 		case "/p.png":
 			serve("image/png", "png")
 		}
@@ -92,8 +94,9 @@ func TestBuiltTextNamesItsSourcesOnAnyHostButNoPictureOrStyle(t *testing.T) {
 	if len(texts) < 2 {
 		t.Errorf("%d pages have built text", len(texts))
 	}
+	const want = "source: http://a.test/app.js\r\nsource: http://a.test/chart.svg\r\nsource: http://a.test/s.css\r\nsource: http://b.test/data"
 	for _, rest := range texts {
-		if sources, _, _ := strings.Cut(rest, "\r\n\r\n"); sources != "source: http://a.test/app.js\r\nsource: http://b.test/data" {
+		if sources, _, _ := strings.Cut(rest, "\r\n\r\n"); sources != want {
 			t.Errorf("%q", sources)
 		}
 	}

@@ -54,14 +54,14 @@ func KeepingIDs(url string) string {
 	if !hasQuery {
 		return url
 	}
-	return page + "?" + idsName.ReplaceAllString(escapeLower(unescapeFully(query)), "$0=")
+	return page + "?" + idsName.ReplaceAllString(escapeLower(UnescapeFully(query)), "$0=")
 }
 
 // LostIDs returns a normalised URL's parameters that its key may lack only because their names end in "sid", as newsid does.
 // They are spelt and sorted as in a key.
 func LostIDs(url string) (ids []string) {
 	_, query, _ := strings.Cut(url, "?")
-	for parameter := range strings.SplitSeq(escapeLower(unescapeFully(query)), "&") {
+	for parameter := range strings.SplitSeq(escapeLower(UnescapeFully(query)), "&") {
 		if strings.Contains(parameter, "sid=") && namesThing(parameter) {
 			ids = append(ids, parameter)
 		}
@@ -115,7 +115,7 @@ func surtHost(authority string) string {
 
 func surtPath(path string) string {
 	var kept []string
-	for segment := range strings.SplitSeq(unescapeFully(path), "/") {
+	for segment := range strings.SplitSeq(UnescapeFully(path), "/") {
 		if segment == ".." && len(kept) > 0 {
 			kept = kept[:len(kept)-1]
 		} else if segment != "." {
@@ -131,7 +131,7 @@ func surtPath(path string) string {
 }
 
 func surtQuery(query string) string {
-	query = escapeLower(unescapeFully(query))
+	query = escapeLower(UnescapeFully(query))
 	if strings.Contains(query, "id=") || strings.Contains(query, "aspsessionid") {
 		query = withoutSessions(query, querySessions)
 	}
@@ -161,9 +161,9 @@ func withoutSessions(text string, sessions []*regexp.Regexp) string {
 
 func escapeLower(text string) string { return strings.ToLower(Printable(text, "#%")) }
 
-// unescapeFully decodes escapes until none is left, in one pass: whatever an
+// UnescapeFully decodes escapes until none is left, in one pass: whatever an
 // escape yields may complete another.
-func unescapeFully(text string) string {
+func UnescapeFully(text string) string {
 	if !strings.Contains(text, "%") {
 		return text
 	}

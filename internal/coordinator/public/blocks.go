@@ -81,12 +81,14 @@ func newBlockList(blocks []*wire.Block) *blockList {
 	l, lengths := &blockList{source: blocks, byStart: map[string][]rule{}}, map[int]bool{}
 	var hosts []string
 	for _, b := range blocks {
-		starts, r := reach(b)
-		host, _, _ := strings.Cut(starts[0], ")")
-		hosts = append(hosts, strings.TrimSuffix(host, ","))
-		r.Period = index.PeriodOf(b.From, b.To)
-		for _, start := range starts {
-			l.byStart[start], lengths[len(start)] = append(l.byStart[start], r), true
+		for _, url := range withFolded(urlwords.Barest(b.Url)) {
+			starts, r := reach(url, b.Match)
+			host, _, _ := strings.Cut(starts[0], ")")
+			hosts = append(hosts, strings.TrimSuffix(host, ","))
+			r.Period = index.PeriodOf(b.From, b.To)
+			for _, start := range starts {
+				l.byStart[start], lengths[len(start)] = append(l.byStart[start], r), true
+			}
 		}
 	}
 	l.lengths = slices.Sorted(maps.Keys(lengths))
@@ -96,16 +98,15 @@ func newBlockList(blocks []*wire.Block) *blockList {
 	return l
 }
 
-func reach(b *wire.Block) (starts []string, r rule) {
-	url := urlwords.Barest(b.Url)
+func reach(url, match string) (starts []string, r rule) {
 	s := spell(url)
 	page, query, hasQuery := strings.Cut(url, "?")
 	switch {
-	case b.Match == "domain":
+	case match == "domain":
 		return []string{s.domain}, r
-	case b.Match == "host":
+	case match == "host":
 		return []string{s.domain + ")"}, r
-	case b.Match == "exact":
+	case match == "exact":
 		return []string{s.String()}, r
 	case hasQuery:
 		for parameter := range strings.SplitSeq(query, "&") {
@@ -145,7 +146,7 @@ func (l *blockList) hasRule(url string, applies func(rule) bool) bool {
 		return false
 	}
 	barest := urlwords.Barest(url)
-	for _, variant := range slices.Compact([]string{url, barest, urlwords.Without(barest, mayBeSession)}) {
+	for _, variant := range withFolded(slices.Compact([]string{url, barest, urlwords.Without(barest, mayBeSession)})...) {
 		s := spell(variant)
 		whole := s.String()
 		for _, n := range l.lengths {

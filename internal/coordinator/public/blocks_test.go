@@ -32,6 +32,10 @@ func TestABlockCoversWhatItNamesAndNoMore(t *testing.T) {
 		{"prefix", "a.test/", "a.test/ a.test/x?y", "b.a.test/ a.tests/"},
 		{"prefix", "a.test/view?kind=case&id=1", "a.test/view?kind=case&id=12&a=3", "a.test/view?kind=cases&id=1 a.test/view?id=1 a.test/views?kind=case&id=1"},
 		{"host", "a.test/ignored", "a.test:8080/x www2.a.test/", "b.a.test/ aa.test/"},
+		{"exact", "a.test/суд?имя=ärger&Я=1", "a.test/Суд?ИМЯ=Ärger&я=1 a.test/суд?я=1&имя=a%CC%88rger a.test/%25D0%25A1уд?имя=%C4rger&я=1", "a.test/сад?имя=ärger&я=1 a.test/суд?имя=arger&я=1"},
+		{"prefix", "a.test/Straße/İz/", "a.test/STRASSE/iz/1 a.test/straße/ız", "a.test/strase/iz/ a.test/straße/izm"},
+		{"prefix", "a.test/%D6%D0", "a.test/%D6%D0%B9%FA", "a.test/%D6%D1"},
+		{"exact", "a.test/ä%3Fb", "a.test/Ä%3fb", "a.test/ä"},
 		{"host", "[::1]", "[::1]:81/", "[::2]/"},
 		{"domain", "bücher.test", "xn--bcher-kva.test/ a.b.bücher.test:81/x", "büchers.test/ bücher.test.example/"},
 	} {

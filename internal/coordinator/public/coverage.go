@@ -62,8 +62,14 @@ func keyStartsOf(b *wire.Block) []string {
 		return []string{host + ")", host + ",", host + ":"}
 	case b.Match == "host":
 		return []string{host + ")", host + ":"}
-	case b.Match == "prefix" && !hasQuery:
-		return []string{key}
 	}
-	return []string{key + " ", key + "?", key + ";", key + "/;"}
+	starts := []string{key + " ", key + "?", key + ";", key + "/;"}
+	if b.Match == "prefix" && !hasQuery {
+		starts = []string{key}
+	}
+	// Other spellings of a letter beyond ASCII lie anywhere in its folder. That comes last, since a count may stop early.
+	if at := wideByte.FindStringIndex(key); at != nil {
+		starts = append(starts, key[:strings.LastIndexByte(key[:at[0]], '/')+1])
+	}
+	return starts
 }

@@ -15,7 +15,7 @@ func TestABlockSaysHowManyCapturesItCovers(t *testing.T) {
 	var records [][5]string
 	for _, url := range []string{
 		"http://a.test/", "http://a.test/court/1", "https://www.a.test/court/1?utm_source=x", "http://a.test/court/10", "http://a.test/courtyard",
-		"http://a.test:8080/", "http://b.a.test/", "http://ab.test/", campus("a"), campus("b"),
+		"http://a.test:8080/", "http://b.a.test/", "http://ab.test/", campus("a"), campus("b"), "http://c.test/%C3%84rger", "http://c.test/a%CC%88rger",
 	} {
 		records = append(records, [5]string{"response", url, "01-01", "200 OK", "January"}, [5]string{"response", url, "06-01", "200 OK", "June"})
 	}
@@ -28,6 +28,7 @@ func TestABlockSaysHowManyCapturesItCovers(t *testing.T) {
 		{api.BlockRequest{URL: "a.test/court/1"}, 4}, {api.BlockRequest{URL: "a.test/court/1", From: new("202002")}, 2}, {api.BlockRequest{URL: "a.test/court/*"}, 6},
 		{api.BlockRequest{URL: "a.test"}, 2}, {api.BlockRequest{URL: "a.test", Match: "host"}, 16}, {api.BlockRequest{URL: "*.a.test"}, 18},
 		{api.BlockRequest{URL: "a.test/cuort/1"}, 0}, {api.BlockRequest{URL: campus("a")}, 4},
+		{api.BlockRequest{URL: "c.test/ärger"}, 4}, {api.BlockRequest{URL: "c.test/Är*"}, 4},
 	} {
 		block := must(l.CreateBlock(t.Context(), c.BlockRequest))
 		again := must(l.Block(t.Context(), block.ID))

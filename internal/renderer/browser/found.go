@@ -87,6 +87,16 @@ func (r *requests) search(ctx context.Context, documents []*document, selectors 
 	}
 }
 
+func (r *requests) noteStyles(styles []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, style := range styles {
+		if url, err := weburl.Normalize(style); err == nil && len(url) <= crawl.MaxURLBytes && !r.hasAsked(r.page.key(url)) {
+			r.found.Styles = append(r.found.Styles, url)
+		}
+	}
+}
+
 // need notes scripts that the page has loaded, perhaps from its window's cache.
 func (r *requests) need(scripts []string) {
 	r.mu.Lock()
