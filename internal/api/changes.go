@@ -26,9 +26,13 @@ type Watch struct {
 	Sites  []SiteWatch `json:"sites,omitzero" maxItems:"200" doc:"Further settings for some sites or pages."`
 }
 
+// MatchExact is the Match of a SiteWatch for one page.
+const MatchExact = "exact"
+
 // SiteWatch adds to a Watch for some pages.
 type SiteWatch struct {
-	Site   string   `json:"site" maxLength:"2000" doc:"A domain, which includes its subdomains, or the start of URLs. Only the longest that fits a page applies."`
+	Site   string   `json:"site" maxLength:"2000" doc:"A domain, which includes its subdomains, or the start of URLs. Only the narrowest that fits a page applies."`
+	Match  string   `json:"match,omitzero" enum:"exact" doc:"With exact, site is the URL of one page."`
 	Within string   `json:"within,omitzero" maxLength:"500" doc:"It replaces the collection's."`
 	Ignore []string `json:"ignore,omitzero" maxItems:"50" doc:"They add to the collection's."`
 }

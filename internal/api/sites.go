@@ -19,6 +19,7 @@ type SitePatch struct {
 	MetadataWas crawl.Metadata `json:"metadata_was,omitzero" doc:"The metadata as you read it. If it has changed since, a PATCH gets 409 and changes nothing."`
 	IncludeWas  []string       `json:"include_was,omitzero" maxItems:"1000" doc:"Likewise for scope.include."`
 	ExcludeWas  []string       `json:"exclude_was,omitzero" maxItems:"1000" doc:"Likewise for scope.exclude."`
+	WatchWas    *WatchRule     `json:"watch_was,omitzero" doc:"Likewise for watch."`
 }
 
 // SiteFields are what a site can have besides its URL.
@@ -30,7 +31,7 @@ type SiteFields struct {
 	Every      *string           `json:"every,omitzero" maxLength:"256" nullable:"false" example:"quarterly" doc:"never, hourly, twice-daily, daily, weekly, monthly, bimonthly, quarterly, semiannual or yearly; a time such as 15m or 6h; or a cron line in UTC. Default never."`
 	Listed     *bool             `json:"listed,omitzero" nullable:"false" doc:"Whether the collection's public pages list it. Its captures are public either way. Default true."`
 	Paused     *bool             `json:"paused,omitzero" nullable:"false" doc:"Make no runs for now."`
-	Watch      *WatchRule        `json:"watch,omitzero" doc:"Which text of its pages counts as a change. It is kept in the collection's watch, and {} takes it out."`
+	Watch      *WatchRule        `json:"watch,omitzero" doc:"Which text of its pages counts as a change. It is kept in the collection's watch, and {} takes it out. For a new site, or a new URL or scope, it adds to any rule that those pages have."`
 }
 
 // WatchRule is a site's part of its collection's Watch.

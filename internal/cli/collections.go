@@ -142,6 +142,9 @@ func showCollection(w io.Writer, c api.Collection) {
 		row(w, "captured", c.First.Local().Format(time.DateTime)+" to "+c.Last.Local().Format(time.DateTime))
 	}
 	for _, s := range append([]api.SiteWatch{{Site: "all sites", Within: c.Watch.Within, Ignore: c.Watch.Ignore}}, c.Watch.Sites...) {
+		if s.Match == api.MatchExact {
+			s.Site = "the page " + s.Site
+		}
 		if s.Within != "" {
 			row(w, "within", s.Within+"  (for "+s.Site+")")
 		}

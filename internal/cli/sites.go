@@ -116,7 +116,9 @@ func siteSetCommand() *cobra.Command {
 			if p.IncludeWas, p.Scope.Include, err = withPatterns(old.Scope.Include, p.Scope.Include, removed.include); err != nil {
 				return p, usageError("--uninclude: the site %w", err)
 			}
-			p.Watch, err = siteWatch(watch, old.Watch)
+			if p.Watch, err = siteWatch(watch, old.Watch); p.Watch != nil {
+				p.WatchWas = &old.Watch
+			}
 			return p, err
 		})
 	}, showSite)

@@ -35,7 +35,10 @@ func (f *watchFlags) applyTo(watch api.Watch, sites []string) (*api.Watch, error
 	}
 	watch.Sites = slices.Clone(watch.Sites)
 	for _, site := range sites {
-		i := slices.IndexFunc(watch.Sites, func(s api.SiteWatch) bool { return s.Site == site })
+		i := slices.IndexFunc(watch.Sites, func(s api.SiteWatch) bool { return s.Site == site && s.Match == "" })
+		if i < 0 { // A single page's rule outlives its site, and can then be changed only here.
+			i = slices.IndexFunc(watch.Sites, func(s api.SiteWatch) bool { return s.Site == site })
+		}
 		if i < 0 {
 			i, watch.Sites = len(watch.Sites), append(watch.Sites, api.SiteWatch{Site: site})
 		}

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/search/worddiff"
 	"github.com/harborlight/fairshare/internal/search/words"
 	"github.com/harborlight/fairshare/internal/sys/contain"
@@ -40,7 +41,7 @@ type ChangeRequest struct {
 	// Ready, unless it is nil, is told which crawls are unindexed. Its error ends the call before the main work.
 	Ready func([]UnindexedCrawl) error
 
-	site  []string
+	site  index.Site
 	since int64
 	kinds []string
 	crawl string
@@ -83,7 +84,7 @@ func Since(text string, now time.Time) (int64, error) {
 // Request fails with a *ParamError.
 func (p ChangeParams) Request(now time.Time) (r ChangeRequest, err error) {
 	r = ChangeRequest{kinds: []string{added, changed, gone, back}, crawl: p.Crawl, limit: p.Limit, after: place{millis: math.MaxInt64}}
-	if r.site, err = keysOf(p.Site); err != nil {
+	if r.site, err = index.ParseSite(p.Site); err != nil {
 		return r, &ParamError{"site", notASite}
 	}
 	if r.since, err = Since(p.Since, now); err != nil {

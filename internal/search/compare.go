@@ -75,7 +75,7 @@ type comparer struct {
 	inHand  *semaphore.Weighted // bytes of records
 }
 
-func (e Engine) comparerOf(ctx context.Context, c Collection, site []string, pay words.Payer, damaged string) (*comparer, error) {
+func (e Engine) comparerOf(ctx context.Context, c Collection, site urlSet, pay words.Payer, damaged string) (*comparer, error) {
 	w, err := e.watchOf(c.Record.Watch)
 	if err != nil {
 		return nil, err

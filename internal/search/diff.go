@@ -73,7 +73,7 @@ func (e Engine) Diff(ctx context.Context, in Collection, p DiffParams, pay words
 		return Diff{}, &ParamError{"to", "it lies before from"}
 	}
 	return pastDamage(func(damaged string) (d Diff, _ error) {
-		c, err := e.comparerOf(ctx, in, []string{index.URLPrefix(url)}, pay, damaged)
+		c, err := e.comparerOf(ctx, in, sameKey(index.URLPrefix(url)), pay, damaged)
 		if err != nil {
 			return d, err
 		}

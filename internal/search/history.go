@@ -63,7 +63,7 @@ type histories struct {
 	startingPoint int64
 }
 
-func (e Engine) historiesOf(ctx context.Context, c Collection, site []string, pay words.Payer, damaged string) (*histories, error) {
+func (e Engine) historiesOf(ctx context.Context, c Collection, site urlSet, pay words.Payer, damaged string) (*histories, error) {
 	s := &source{Collection: c, pay: pay}
 	parts, err := e.partsOf(ctx, s, damaged)
 	if err != nil {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive/cdx"
 	"github.com/harborlight/fairshare/internal/archive/index"
-	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/search/query"
 	"github.com/harborlight/fairshare/internal/search/segment"
 )
@@ -29,9 +28,9 @@ func (e *ParamError) Error() string { return e.Name + ": " + e.Message }
 // A Request is a search that has been checked.
 type Request struct {
 	words       *query.Query
-	site        []string // the starts of keys of the kind index.ByURL; nil for all
-	from, until int64    // in Unix milliseconds; until is not included
-	typeName    string   // empty for all
+	site        index.Site
+	from, until int64  // in Unix milliseconds; until is not included
+	typeName    string // empty for all
 	order       order
 	limit       int
 	after       cursor
@@ -85,7 +84,7 @@ func (p Params) Request() (r Request, err error) {
 
 // ExtentOf reads the parameters site, from and to. It fails with a *ParamError.
 func ExtentOf(site, from, to string) (x index.Extent, err error) {
-	if x.Site, err = keysOf(site); err != nil {
+	if x.Site, err = index.ParseSite(site); err != nil {
 		return x, &ParamError{"site", notASite}
 	}
 	if x.From, _, err = periodOf(from); err != nil {
@@ -111,26 +110,6 @@ func typeName(kind segment.Kind) string {
 }
 
 const notASite = "not a domain such as example.org, nor the start of a URL"
-
-// keysOf returns the starts of the keys of a site's URLs.
-func keysOf(site string) ([]string, error) {
-	if site = strings.TrimSpace(site); site == "" {
-		return nil, nil
-	} else if !strings.Contains(site, "://") {
-		site = "http://" + site
-	}
-	url, err := weburl.Normalize(site)
-	if err != nil {
-		return nil, err
-	}
-	key := strings.TrimSuffix(index.URLPrefix(url), " ")
-	if host, isWhole := strings.CutSuffix(key, ")/"); isWhole {
-		return []string{host + ")", host + ",", host + ":"}, nil
-	} else if strings.HasSuffix(url, "/") { // A key has no slash at its end.
-		return []string{key + " ", key + "/", key + "?"}, nil
-	}
-	return []string{key}, nil
-}
 
 // periodOf returns when the year, month, day or second that a text names begins, and when the next does.
 func periodOf(text string) (from, until int64, _ error) {

@@ -220,7 +220,7 @@ func eachPart(ctx context.Context, parts []*part, do func(ctx context.Context, i
 	return all.Wait()
 }
 
-func (p *part) open(ctx context.Context, site []string) (err error) {
+func (p *part) open(ctx context.Context, site urlSet) (err error) {
 	if p.portions, err = p.Portions(ctx); err != nil {
 		return err
 	}
@@ -230,7 +230,7 @@ func (p *part) open(ctx context.Context, site []string) (err error) {
 			return err
 		}
 	}
-	if p.site, err = p.spansOf(ctx, site); err != nil {
+	if p.site, err = p.spansOfSite(ctx, site); err != nil {
 		return err
 	}
 	if p.nearBlocks, err = p.spansNearBlocks(ctx); err != nil {

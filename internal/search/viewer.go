@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive/built"
 	"github.com/harborlight/fairshare/internal/archive/collection"
+	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/search/segment"
 	"github.com/harborlight/fairshare/internal/search/words"
 	"github.com/harborlight/fairshare/internal/sys/contain"
@@ -65,6 +66,15 @@ func (s spans) has(version int) bool {
 	return i < len(s) && s[i][0] <= version
 }
 
+// with adds a version that lies beyond all others.
+func (s spans) with(version int) spans {
+	if last := len(s) - 1; last >= 0 && s[last][1] == version {
+		s[last][1]++
+		return s
+	}
+	return append(s, [2]int{version, version + 1})
+}
+
 func (s spans) all(yield func(version int) bool) {
 	for _, span := range s {
 		for version := span[0]; version < span[1]; version++ {
@@ -104,6 +114,61 @@ func (p *part) spansOf(ctx context.Context, starts []string) (spans, error) {
 		}
 	}
 	return joined, nil
+}
+
+// A urlSet is an index.Site, or a sameKey.
+type urlSet interface {
+	IsAll() bool
+	Beginnings() []string
+	KeysDecide() bool
+	Has(url string) bool
+}
+
+// A sameKey has all URLs with one index.URLPrefix, however an import has spelt them.
+type sameKey string
+
+func (k sameKey) IsAll() bool          { return false }
+func (k sameKey) Beginnings() []string { return []string{string(k)} }
+func (k sameKey) KeysDecide() bool     { return true }
+func (k sameKey) Has(url string) bool  { return index.URLPrefix(url) == string(k) }
+
+type siteKey struct {
+	segment string
+	site    urlSet
+}
+
+// spansOfSite returns the versions whose URLs belong to a site.
+func (p *part) spansOfSite(ctx context.Context, site urlSet) (spans, error) {
+	if site.IsAll() {
+		return p.spansOf(ctx, nil)
+	}
+	key := siteKey{p.Name, site}
+	own, known := p.Cache.Get(key).(spans)
+	if known {
+		return own, nil
+	}
+	near, err := p.spansOf(ctx, site.Beginnings())
+	if err != nil || site.KeysDecide() {
+		return near, err
+	}
+	for _, span := range near {
+		version := span[0]
+		for v, err := range p.From(ctx, version) {
+			if err != nil {
+				return nil, err
+			} else if site.Has(v.Url) {
+				own = own.with(version)
+			}
+			if version++; version == span[1] {
+				break
+			}
+		}
+		if err := p.of.pay(ctx, time.Duration(span[1]-span[0])*captureCost); err != nil {
+			return nil, err
+		}
+	}
+	p.Cache.Put(key, own, int64(2500+16*cap(own)))
+	return own, nil
 }
 
 func (s *source) showsCrawl(id string) (bool, error) {

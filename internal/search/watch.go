@@ -30,7 +30,8 @@ const (
 type watch struct {
 	id    watchKey
 	own   rule
-	sites map[string]*rule // by the start of keys of the kind index.ByURL
+	sites []index.Site
+	rules []*rule // one for each site
 }
 
 type watchKey [sha256.Size]byte
@@ -50,7 +51,7 @@ func CheckWatch(rules []*wire.WatchRule) error {
 func (e Engine) watchOf(rules []*wire.WatchRule) (*watch, error) {
 	var text []byte
 	for _, r := range rules {
-		text = fmt.Appendf(text, "%q %q %q", r.Site, r.Within, r.Ignore)
+		text = fmt.Appendf(text, "%q %d %q %q", r.Site, r.Match, r.Within, r.Ignore)
 	}
 	id := watchKey(sha256.Sum256(text))
 	if w, known := e.cache.Get(id).(*watch); known {
@@ -73,23 +74,21 @@ func parseWatch(rules []*wire.WatchRule) (*watch, error) {
 	if bytes+patternBytes > mostWatchBytes || patternBytes > mostPatternBytes {
 		return nil, &ParamError{"watch", fmt.Sprintf("the settings may have %d bytes, of which %d in patterns", mostWatchBytes, mostPatternBytes)}
 	}
-	w, roomInAll := &watch{sites: map[string]*rule{}}, mostInAll
+	w, roomInAll := &watch{}, mostInAll
 	for i, r := range rules {
 		field := fmt.Sprintf("watch.sites[%d].", i-1)
 		parsed, room := &rule{w.own.within, slices.Clone(w.own.ignore)}, mostInstructions
 		if i == 0 {
 			field, parsed = "watch.", &w.own
-		}
-		keys, err := keysOf(r.Site)
-		if i > 0 && (err != nil || keys == nil) {
+		} else if site, err := siteOf(r); err != nil || site.IsAll() {
 			return nil, &ParamError{field + "site", notASite}
-		} else if i > 0 && w.sites[keys[0]] != nil {
+		} else if slices.Contains(w.sites, site) {
 			return nil, &ParamError{field + "site", "the list has this site already"}
-		}
-		for _, key := range keys {
-			w.sites[key] = parsed
+		} else {
+			w.sites, w.rules = append(w.sites, site), append(w.rules, parsed)
 		}
 		if r.Within != "" {
+			var err error
 			if parsed.within, err = pagetext.ParsePart(r.Within); err != nil {
 				return nil, &ParamError{field + "within", err.Error()}
 			}
@@ -103,6 +102,13 @@ func parseWatch(rules []*wire.WatchRule) (*watch, error) {
 		}
 	}
 	return w, nil
+}
+
+func siteOf(r *wire.WatchRule) (index.Site, error) {
+	if r.Match == wire.WatchRule_EXACT {
+		return index.ParsePage(r.Site)
+	}
+	return index.ParseSite(r.Site)
 }
 
 func parsePattern(text string, room int) (_ *regexp.Regexp, instructions int, _ error) {
@@ -126,12 +132,8 @@ func parsePattern(text string, room int) (_ *regexp.Regexp, instructions int, _ 
 }
 
 func (w *watch) ruleFor(url string) *rule {
-	if len(w.sites) > 0 {
-		for key := index.URLPrefix(url); key != ""; key = key[:len(key)-1] {
-			if r := w.sites[key]; r != nil {
-				return r
-			}
-		}
+	if i := index.Narrowest(w.sites, url); i >= 0 {
+		return w.rules[i]
 	}
 	return &w.own
 }

@@ -21,6 +21,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type WatchRule_Match int32
+
+const (
+	WatchRule_UNSETTLED WatchRule_Match = 0 // as format 14 stored it. It counts as WIDE until the leader has settled it
+	WatchRule_WIDE      WatchRule_Match = 1 // a domain, or the start of URLs
+	WatchRule_EXACT     WatchRule_Match = 2 // one page
+)
+
+// Enum value maps for WatchRule_Match.
+var (
+	WatchRule_Match_name = map[int32]string{
+		0: "UNSETTLED",
+		1: "WIDE",
+		2: "EXACT",
+	}
+	WatchRule_Match_value = map[string]int32{
+		"UNSETTLED": 0,
+		"WIDE":      1,
+		"EXACT":     2,
+	}
+)
+
+func (x WatchRule_Match) Enum() *WatchRule_Match {
+	p := new(WatchRule_Match)
+	*p = x
+	return p
+}
+
+func (x WatchRule_Match) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (WatchRule_Match) Descriptor() protoreflect.EnumDescriptor {
+	return file_collection_proto_enumTypes[0].Descriptor()
+}
+
+func (WatchRule_Match) Type() protoreflect.EnumType {
+	return &file_collection_proto_enumTypes[0]
+}
+
+func (x WatchRule_Match) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use WatchRule_Match.Descriptor instead.
+func (WatchRule_Match) EnumDescriptor() ([]byte, []int) {
+	return file_collection_proto_rawDescGZIP(), []int{1, 0}
+}
+
 type CollectionRecord struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Id              string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"` // by which crawls name it, so that a later collection of the same name has none of them
@@ -167,6 +216,7 @@ type WatchRule struct {
 	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
 	Within        string                 `protobuf:"bytes,2,opt,name=within,proto3" json:"within,omitempty"`
 	Ignore        []string               `protobuf:"bytes,3,rep,name=ignore,proto3" json:"ignore,omitempty"`
+	Match         WatchRule_Match        `protobuf:"varint,4,opt,name=match,proto3,enum=fairshare.WatchRule_Match" json:"match,omitempty"` // of a rule that has a site
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -220,6 +270,13 @@ func (x *WatchRule) GetIgnore() []string {
 		return x.Ignore
 	}
 	return nil
+}
+
+func (x *WatchRule) GetMatch() WatchRule_Match {
+	if x != nil {
+		return x.Match
+	}
+	return WatchRule_UNSETTLED
 }
 
 // Backlog says where a list of unsaved URLs lies. See package archive/backlogs.
@@ -1259,11 +1316,16 @@ const file_collection_proto_rawDesc = "" +
 	"\abacklog\x18\x1e \x01(\v2\x12.fairshare.BacklogR\abacklog\x12>\n" +
 	"\x11signed_in_backlog\x18\x1f \x01(\v2\x12.fairshare.BacklogR\x0fsignedInBacklog\x12\x16\n" +
 	"\x06search\x18( \x01(\tR\x06search\x12*\n" +
-	"\x05watch\x18) \x03(\v2\x14.fairshare.WatchRuleR\x05watch\"O\n" +
+	"\x05watch\x18) \x03(\v2\x14.fairshare.WatchRuleR\x05watch\"\xae\x01\n" +
 	"\tWatchRule\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
 	"\x06within\x18\x02 \x01(\tR\x06within\x12\x16\n" +
-	"\x06ignore\x18\x03 \x03(\tR\x06ignore\"\x89\x02\n" +
+	"\x06ignore\x18\x03 \x03(\tR\x06ignore\x120\n" +
+	"\x05match\x18\x04 \x01(\x0e2\x1a.fairshare.WatchRule.MatchR\x05match\"+\n" +
+	"\x05Match\x12\r\n" +
+	"\tUNSETTLED\x10\x00\x12\b\n" +
+	"\x04WIDE\x10\x01\x12\t\n" +
+	"\x05EXACT\x10\x02\"\x89\x02\n" +
 	"\aBacklog\x12\"\n" +
 	"\x04list\x18\x01 \x01(\v2\x0e.fairshare.RefR\x04list\x12\x1d\n" +
 	"\n" +
@@ -1390,53 +1452,56 @@ func file_collection_proto_rawDescGZIP() []byte {
 	return file_collection_proto_rawDescData
 }
 
+var file_collection_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_collection_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_collection_proto_goTypes = []any{
-	(*CollectionRecord)(nil),   // 0: fairshare.CollectionRecord
-	(*WatchRule)(nil),          // 1: fairshare.WatchRule
-	(*Backlog)(nil),            // 2: fairshare.Backlog
-	(*BacklogEntry)(nil),       // 3: fairshare.BacklogEntry
-	(*Member)(nil),             // 4: fairshare.Member
-	(*ExternalSource)(nil),     // 5: fairshare.ExternalSource
-	(*Membership)(nil),         // 6: fairshare.Membership
-	(*MemberTotals)(nil),       // 7: fairshare.MemberTotals
-	(*CollectionTable)(nil),    // 8: fairshare.CollectionTable
-	(*CollectionManifest)(nil), // 9: fairshare.CollectionManifest
-	(*CollectionRequest)(nil),  // 10: fairshare.CollectionRequest
-	(*Label)(nil),              // 11: fairshare.Label
-	nil,                        // 12: fairshare.Backlog.ArrivalsEntry
-	nil,                        // 13: fairshare.ExternalSource.MembersEntry
-	nil,                        // 14: fairshare.ExternalSource.LoansEntry
-	nil,                        // 15: fairshare.CollectionManifest.ArrivalsEntry
-	(*Ref)(nil),                // 16: fairshare.Ref
-	(*Need)(nil),               // 17: fairshare.Need
+	(WatchRule_Match)(0),       // 0: fairshare.WatchRule.Match
+	(*CollectionRecord)(nil),   // 1: fairshare.CollectionRecord
+	(*WatchRule)(nil),          // 2: fairshare.WatchRule
+	(*Backlog)(nil),            // 3: fairshare.Backlog
+	(*BacklogEntry)(nil),       // 4: fairshare.BacklogEntry
+	(*Member)(nil),             // 5: fairshare.Member
+	(*ExternalSource)(nil),     // 6: fairshare.ExternalSource
+	(*Membership)(nil),         // 7: fairshare.Membership
+	(*MemberTotals)(nil),       // 8: fairshare.MemberTotals
+	(*CollectionTable)(nil),    // 9: fairshare.CollectionTable
+	(*CollectionManifest)(nil), // 10: fairshare.CollectionManifest
+	(*CollectionRequest)(nil),  // 11: fairshare.CollectionRequest
+	(*Label)(nil),              // 12: fairshare.Label
+	nil,                        // 13: fairshare.Backlog.ArrivalsEntry
+	nil,                        // 14: fairshare.ExternalSource.MembersEntry
+	nil,                        // 15: fairshare.ExternalSource.LoansEntry
+	nil,                        // 16: fairshare.CollectionManifest.ArrivalsEntry
+	(*Ref)(nil),                // 17: fairshare.Ref
+	(*Need)(nil),               // 18: fairshare.Need
 }
 var file_collection_proto_depIdxs = []int32{
-	7,  // 0: fairshare.CollectionRecord.before:type_name -> fairshare.MemberTotals
-	2,  // 1: fairshare.CollectionRecord.backlog:type_name -> fairshare.Backlog
-	2,  // 2: fairshare.CollectionRecord.signed_in_backlog:type_name -> fairshare.Backlog
-	1,  // 3: fairshare.CollectionRecord.watch:type_name -> fairshare.WatchRule
-	16, // 4: fairshare.Backlog.list:type_name -> fairshare.Ref
-	16, // 5: fairshare.Backlog.claims:type_name -> fairshare.Ref
-	12, // 6: fairshare.Backlog.arrivals:type_name -> fairshare.Backlog.ArrivalsEntry
-	13, // 7: fairshare.ExternalSource.members:type_name -> fairshare.ExternalSource.MembersEntry
-	14, // 8: fairshare.ExternalSource.loans:type_name -> fairshare.ExternalSource.LoansEntry
-	4,  // 9: fairshare.Membership.now:type_name -> fairshare.Member
-	4,  // 10: fairshare.Membership.indexed:type_name -> fairshare.Member
-	16, // 11: fairshare.CollectionTable.root:type_name -> fairshare.Ref
-	7,  // 12: fairshare.CollectionTable.totals:type_name -> fairshare.MemberTotals
-	8,  // 13: fairshare.CollectionManifest.tables:type_name -> fairshare.CollectionTable
-	6,  // 14: fairshare.CollectionManifest.memberships:type_name -> fairshare.Membership
-	16, // 15: fairshare.CollectionManifest.backlog:type_name -> fairshare.Ref
-	16, // 16: fairshare.CollectionManifest.claims:type_name -> fairshare.Ref
-	15, // 17: fairshare.CollectionManifest.arrivals:type_name -> fairshare.CollectionManifest.ArrivalsEntry
-	4,  // 18: fairshare.ExternalSource.MembersEntry.value:type_name -> fairshare.Member
-	17, // 19: fairshare.ExternalSource.LoansEntry.value:type_name -> fairshare.Need
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	8,  // 0: fairshare.CollectionRecord.before:type_name -> fairshare.MemberTotals
+	3,  // 1: fairshare.CollectionRecord.backlog:type_name -> fairshare.Backlog
+	3,  // 2: fairshare.CollectionRecord.signed_in_backlog:type_name -> fairshare.Backlog
+	2,  // 3: fairshare.CollectionRecord.watch:type_name -> fairshare.WatchRule
+	0,  // 4: fairshare.WatchRule.match:type_name -> fairshare.WatchRule.Match
+	17, // 5: fairshare.Backlog.list:type_name -> fairshare.Ref
+	17, // 6: fairshare.Backlog.claims:type_name -> fairshare.Ref
+	13, // 7: fairshare.Backlog.arrivals:type_name -> fairshare.Backlog.ArrivalsEntry
+	14, // 8: fairshare.ExternalSource.members:type_name -> fairshare.ExternalSource.MembersEntry
+	15, // 9: fairshare.ExternalSource.loans:type_name -> fairshare.ExternalSource.LoansEntry
+	5,  // 10: fairshare.Membership.now:type_name -> fairshare.Member
+	5,  // 11: fairshare.Membership.indexed:type_name -> fairshare.Member
+	17, // 12: fairshare.CollectionTable.root:type_name -> fairshare.Ref
+	8,  // 13: fairshare.CollectionTable.totals:type_name -> fairshare.MemberTotals
+	9,  // 14: fairshare.CollectionManifest.tables:type_name -> fairshare.CollectionTable
+	7,  // 15: fairshare.CollectionManifest.memberships:type_name -> fairshare.Membership
+	17, // 16: fairshare.CollectionManifest.backlog:type_name -> fairshare.Ref
+	17, // 17: fairshare.CollectionManifest.claims:type_name -> fairshare.Ref
+	16, // 18: fairshare.CollectionManifest.arrivals:type_name -> fairshare.CollectionManifest.ArrivalsEntry
+	5,  // 19: fairshare.ExternalSource.MembersEntry.value:type_name -> fairshare.Member
+	18, // 20: fairshare.ExternalSource.LoansEntry.value:type_name -> fairshare.Need
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_collection_proto_init() }
@@ -1450,13 +1515,14 @@ func file_collection_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_collection_proto_rawDesc), len(file_collection_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_collection_proto_goTypes,
 		DependencyIndexes: file_collection_proto_depIdxs,
+		EnumInfos:         file_collection_proto_enumTypes,
 		MessageInfos:      file_collection_proto_msgTypes,
 	}.Build()
 	File_collection_proto = out.File

@@ -89,7 +89,7 @@ func (s selected) makePlan(j job) ([]piece, error) {
 		return nil, err
 	}
 	s.plan = &plan{
-		needed: slices.Sorted(maps.Keys(p.needed)), beginnings: slices.AppendSeq(s.Beginnings(), maps.Keys(p.hosts)),
+		needed: slices.Sorted(maps.Keys(p.needed)), beginnings: slices.AppendSeq(s.Site.Beginnings(), maps.Keys(p.hosts)),
 		unlisted: slices.SortedFunc(maps.Values(p.unlisted), func(a, b collection.Capture) int { return cmp.Compare(a.Key, b.Key) }),
 		modified: j.crawl.Created.UTC(),
 	}
@@ -103,7 +103,7 @@ func (s selected) makePlan(j job) ([]piece, error) {
 		if s.plan.bytes += e.Payload("").Length; e.Time.After(s.plan.modified) {
 			s.plan.modified = e.Time
 		}
-		fmt.Fprint(digest, row.Value, s.HasKey(row.Key) && s.HasTime(e.Time)) // Only a chosen page is in the list of pages.
+		fmt.Fprint(digest, row.Value, s.Site.Has(e.URL) && s.HasTime(e.Time)) // Only a chosen page is in the list of pages.
 	}
 	s.plan.digest = digest.Sum(nil)[:16]
 	return []piece{{memory: p.memory, plan: s.plan}}, nil
@@ -111,7 +111,7 @@ func (s selected) makePlan(j job) ([]piece, error) {
 
 func (p *planner) findNeeded() error {
 	crawls := map[string]bool{}
-	err := p.each(p.ctx, p.selected.scan(p.ctx, p.Beginnings(), index.ByURL), p.isChosen, func(c *collection.Capture) (bool, error) {
+	err := p.each(p.ctx, p.selected.scan(p.ctx, p.Site.Beginnings(), index.ByURL), p.isChosen, func(c *collection.Capture) (bool, error) {
 		if !c.IsImported() && !c.IsRobots() && !crawls[c.Crawl] && !p.IsAll() {
 			crawls[strings.Clone(c.Crawl)] = true
 		}
@@ -275,15 +275,14 @@ func (p *planner) readSome() error {
 
 // wantParts takes what was found in one of the download's responses.
 func (p *planner) wantParts(page unreadPage, urls, files []string, hasScripts bool) (err error) {
-	key := index.URLPrefix(page.url)
 	if hasScripts {
-		p.scriptHosts[hostOf(key)] = true
+		p.scriptHosts[hostOf(index.URLPrefix(page.url))] = true
 	}
 	for n := 0; err == nil && n < len(urls); n++ {
 		err = p.want(index.Named(urls[n]), page.crawl, page.time, false)
 	}
-	for n := 0; err == nil && p.HasKey(key) && n < len(files); n++ {
-		if !p.HasKey(index.URLPrefix(files[n])) {
+	for n := 0; err == nil && p.Site.Has(page.url) && n < len(files); n++ {
+		if !p.Site.Has(files[n]) {
 			err = p.want(index.Named(files[n]), page.crawl, page.time, true)
 		}
 	}
@@ -334,7 +333,7 @@ func (p *planner) queueGuests(id string) error {
 func (p *planner) addLoaded(id string) error {
 	see := func(e *index.Entry) (err error) {
 		switch {
-		case p.HasTime(e.Time) && p.HasKey(e.URLKey()):
+		case p.HasTime(e.Time) && p.Site.Has(e.URL):
 		case p.wasLoaded(e):
 			return p.readWhenDue(p.want(e, id, e.Time, false))
 		case p.mayBeShared(e):
@@ -379,7 +378,7 @@ func (p *planner) wasLoaded(e *index.Entry) bool {
 	switch {
 	case e.Failure != "", !e.IsEmbed() && !isFile:
 		return false
-	case p.HasKey(index.URLPrefix(e.Via)), p.leadsOn[digestOf(e.Via)]:
+	case p.Site.Has(e.Via), p.leadsOn[digestOf(e.Via)]:
 		return true
 	}
 	return !isFile && !e.IsHTML() && textTypes.MatchString(e.MIME) && p.scriptHosts[hostOf(e.URLKey())]

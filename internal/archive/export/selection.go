@@ -55,7 +55,7 @@ func (e *Exporter) OpenCollection(ctx context.Context, s Selection, giveUp <-cha
 		return nil, err
 	}
 	own, state := selected{Selection: s, members: members, numbers: map[string]uint64{}}, sha256.New()
-	fmt.Fprintf(state, "%q %d %d %q", s.Site, s.From, s.Until, s.Hiding)
+	fmt.Fprintf(state, "%#v %d %d %q", s.Site, s.From, s.Until, s.Hiding)
 	for _, id := range slices.Sorted(maps.Keys(members)) {
 		m, sum := members[id], sha256.Sum256([]byte(id))
 		own.numbers[id] = binary.BigEndian.Uint64(sum[:])
@@ -95,7 +95,7 @@ func (s *selected) shown(ctx context.Context) collection.Filter {
 	}
 }
 
-func (s *selected) isChosen(c *collection.Capture) bool { return s.HasKey(c.Key) && s.HasTime(c.Time) }
+func (s *selected) isChosen(c *collection.Capture) bool { return s.HasTime(c.Time) && s.Site.Has(c.URL) }
 
 // each calls see with those of some captures that are wanted and shown, until see reports false.
 func (s *selected) each(ctx context.Context, captures iter.Seq2[collection.Capture, error], wanted func(*collection.Capture) bool, see func(*collection.Capture) (bool, error)) error {
@@ -158,10 +158,7 @@ func (s *selected) rows(j job, from string) index.Rows {
 }
 
 func (s *selected) eachPage(j job, from string, see func([]index.Row) bool) error {
-	isChosen := func(c *collection.Capture) bool {
-		return s.HasTime(c.Time) && (s.Site == nil || s.HasKey(c.URLKey()))
-	}
-	return s.each(j.ctx, s.Captures.ScanPages(j.ctx, from[len(index.ByOffset):]), isChosen, func(c *collection.Capture) (bool, error) {
+	return s.each(j.ctx, s.Captures.ScanPages(j.ctx, from[len(index.ByOffset):]), s.isChosen, func(c *collection.Capture) (bool, error) {
 		c.Offset = int64(s.numberOf(c) & math.MaxInt64) // It is the page's id.
 		return see([]index.Row{{Key: index.ByOffset + c.Key, Value: string(c.Append(nil))}}), nil
 	})

@@ -17,7 +17,7 @@ func PageOf(url string) string {
 	_, rest, _ := strings.Cut(urlwords.WithoutSessionIDs(url), "://")
 	rest, query, _ := strings.Cut(rest, "?")
 	authority, path, _ := strings.Cut(rest, "/")
-	path = "/" + strings.TrimSuffix(unescapeFully(path), "/")
+	path = "/" + strings.TrimSuffix(UnescapeFully(path), "/")
 	if lower := strings.ToLower(path); strings.Contains(path, ")/") && withoutSessions(lower, pathSessions) != lower {
 		path = withoutSessions(lower, pathSessions)
 	}
@@ -25,7 +25,7 @@ func PageOf(url string) string {
 	for parameter := range strings.SplitSeq(query, "&") {
 		if parameter != "" && !isSid(parameter) {
 			parameter = strings.ReplaceAll(parameter, "+", " ") // A search for c++ is written c%2B%2B.
-			parameters = append(parameters, Printable(unescapeFully(parameter), "%&"))
+			parameters = append(parameters, Printable(UnescapeFully(parameter), "%&"))
 		}
 	}
 	slices.SortStableFunc(parameters, func(a, b string) int { return strings.Compare(nameOf(a), nameOf(b)) }) // The order of one name's values may matter.

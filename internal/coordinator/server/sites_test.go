@@ -174,6 +174,27 @@ func TestASitesWatchIsItsCollectionsRuleForItsPages(t *testing.T) {
 	owner.want(200, "GET /v1/collections/news", "").has(t, `{"watch": {"sites": [{"site": "http://a.test/news/", "within": "main"}]}}`)
 }
 
+func TestNoChangeOfASiteLosesARule(t *testing.T) {
+	_, _, owner := startWithCollection(t)
+	front := owner.want(201, "POST "+allSites, `{"url": "http://a.test/", "watch": {"within": "main", "ignore": ["one"]}}`).sitePath()
+	wantRule := func(path, rule string) {
+		t.Helper()
+		owner.want(200, "GET "+path, "").has(t, `{"watch": `+rule+`}`)
+	}
+	owner.want(409, "PATCH "+front, `{"watch": {"ignore": ["late"]}, "watch_was": {}}`)
+	owner.want(409, "POST "+allSites, `{"url": "http://a.test/other", "watch": {"within": "article"}}`)
+	owner.want(201, "POST "+allSites, `{"url": "http://a.test/empty", "watch": {}}`)
+	owner.want(201, "POST "+allSites, `{"url": "http://a.test/news", "watch": {"ignore": ["two"]}}`)
+	moved := owner.want(201, "POST "+allSites, `{"url": "http://b.test/"}`).sitePath()
+	owner.want(200, "PATCH "+moved, `{"url": "http://a.test/moved", "watch": {"ignore": ["three"]}, "watch_was": {}}`)
+	wantRule(front, `{"within": "main", "ignore": ["one", "two", "three"]}`)
+
+	page := owner.want(201, "POST "+allSites, `{"url": "http://c.test/", "scope": {"kind": "page"}, "watch": {"within": "h1"}}`).sitePath()
+	wantRule(owner.want(201, "POST "+allSites, `{"url": "http://c.test/all"}`).sitePath(), `{}`)
+	owner.want(200, "PUT "+allSites+"?others=keep", "url,scope\nhttp://c.test/,host\n").has(t, `{"changed": 1}`)
+	wantRule(page, `{"within": "h1"}`)
+}
+
 func TestTheSchedulesOfSitesCanOnlyBePausedAndGoWithTheirCollection(t *testing.T) {
 	_, _, owner := startWithCollection(t)
 	owner.want(200, "PUT "+allSites, strings.ReplaceAll("url,scope,every\nhttp://a.test/,page,@\nhttp://b.test/,page,@\nhttp://c.test/,host,@\nhttp://d.test/,host,\n", "@", leapDay))

@@ -150,7 +150,8 @@ func (e *siteEdit) put(change SiteChange, old Schedule) {
 	record.Site, record.Paused, record.Cron = now, now.Paused, site.Cron(now.Every, change.ID)
 	shares := change.Shares && record.Cron != "" && !now.Paused
 	if record.Shared != "" && !(shares && now.Url == change.Old.Url && runKindOf(now) == runKindOf(change.Old)) {
-		e.leave(record, runs)
+		e.rewrite(record.Shared)
+		leave(e.shared[record.Shared].Runs, record, runs)
 	}
 	if shares && record.Shared == "" {
 		record.Shared = e.join(change)
@@ -176,15 +177,17 @@ func (e *siteEdit) firstRun(line string) int64 {
 }
 
 // leave lets a site keep the results of the runs that it has shared.
-func (e *siteEdit) leave(record *wire.ScheduleRecord, runs *wire.ScheduleRuns) {
-	e.rewrite(record.Shared)
-	shared := e.shared[record.Shared].Runs
+func leave(shared *wire.ScheduleRuns, record *wire.ScheduleRecord, runs *wire.ScheduleRuns) {
 	for _, result := range []*wire.RunResult{shared.GetGood(), shared.GetEnded()} {
 		if result.GetCrawl() > record.JoinedAfter {
 			noteResult(runs, result)
 		}
 	}
 	record.Shared, record.JoinedAfter = "", ""
+}
+
+func newSharedID(t *Tx) string {
+	return fmt.Sprintf("%s%012x", CrawlIDPrefix(t.env.Now), t.env.Random.Uint64()>>16)
 }
 
 // join returns a schedule that has room for one more single page. It makes one if need be.
@@ -201,7 +204,7 @@ func (e *siteEdit) join(change SiteChange) string {
 		found = existing[i]
 		e.rewrite(found)
 	} else {
-		found = fmt.Sprintf("%s%012x", CrawlIDPrefix(e.t.env.Now), e.t.env.Random.Uint64()>>16)
+		found = newSharedID(e.t)
 		made := e.newSchedule(&wire.SiteRecord{Collection: e.collection.Id, Every: change.New.Every, Settings: change.New.Settings})
 		made.Record.Cron = site.Cron(change.New.Every, found)
 		made.Runs.Due = e.firstRun(made.Record.Cron)

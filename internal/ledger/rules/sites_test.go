@@ -87,6 +87,38 @@ func (s *shelf) reload() {
 	load(s.env.Now)
 }
 
+func TestNoSinglePageMissesARunForAnotherHost(t *testing.T) {
+	const pages = 190
+	for _, slow := range []int{0, 77, pages - 1} {
+		s, slowSeed := newShelf(t), fmt.Sprintf("http://s%d.test/", slow)
+		for n := range pages {
+			s.do(s.decision(s.change(n, crawl.ScopePage, "1m")))
+		}
+		seen := map[string]bool{}
+		for round := range 12 {
+			for s.do(s.dueRuns(2 * time.Hour)); len(s.Schedules.Due(s.env.Now, unpaced)) > 0; {
+				s.do(s.dueRuns(0))
+			}
+			running, _, _, err := s.Crawls.List(rules.Query{State: crawl.Running, Limit: 1000})
+			s.check(err)
+			var healthy []string
+			for _, c := range slices.DeleteFunc(running, func(c rules.Crawl) bool { return seen[c.ID] }) {
+				seen[c.ID], healthy = true, append(healthy, c.Spec.Seeds...)
+				if !slices.Contains(c.Spec.Seeds, slowSeed) {
+					s.finish(c.ID, true)
+				} else if round > 9 {
+					t.Fatalf("the slow host still gets more runs in round %d", round)
+				}
+			}
+			healthy = slices.DeleteFunc(healthy, func(seed string) bool { return seed == slowSeed })
+			if slices.Sort(healthy); len(healthy) != pages-1 || len(slices.Compact(healthy)) != pages-1 {
+				t.Fatalf("round %d has runs for %d of %d healthy pages", round, len(healthy), pages-1)
+			}
+			s.reload()
+		}
+	}
+}
+
 func TestEachSiteThatIsDueIsInOneRunHoweverTheSitesHaveChanged(t *testing.T) {
 	for seed := range uint64(3) {
 		s, random, due := newShelf(t), rand.New(rand.NewPCG(seed, 0)), map[string]bool{}

@@ -101,12 +101,12 @@ async function editWatch(place, changed) {
   async function submit(read) {
     // A pattern may begin or end with a space, so its lines are not trimmed.
     const valuesAt = (at) => ({ within: read.text(`${at}.within`), ignore: read.exactly(`${at}.ignore`).split("\n").filter((line) => line.trim()) });
-    const kept = sites.map(({ site }, i) => ({ site, ...valuesAt(`watch.sites[${i}]`) })).filter(({ within, ignore }) => within || ignore.length > 0);
+    const kept = sites.map(({ site, match }, i) => ({ site, match, ...valuesAt(`watch.sites[${i}]`) })).filter(({ within, ignore }) => within || ignore.length > 0);
     await saveWatch(place, watch, { ...valuesAt("watch"), sites: kept });
     changed();
   }
   dialog({ title: "What counts as a change", verb: "Save", submit },
     h("p", {}, "Only a page’s text counts. These settings also apply to earlier crawls, and delete nothing."),
     fieldsOf(watch, "watch", true),
-    sites.map((site, i) => [h("strong", {}, `Also for ${site.site}`), fieldsOf(site, `watch.sites[${i}]`)]));
+    sites.map((site, i) => [h("strong", {}, `Also for ${site.match ? "the page " : ""}${site.site}`), fieldsOf(site, `watch.sites[${i}]`)]));
 }

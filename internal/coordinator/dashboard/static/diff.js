@@ -95,7 +95,7 @@ function ignoreLine(line, url, place, changed) {
 function withSite(sites, host, change) {
   const parsed = ({ site }) => URL.parse(site.includes("://") ? site : `http://${site}`);
   const hostOf = (entry) => `.${parsed(entry)?.hostname.replace(/^www\./, "")}`;
-  const [above] = sites.filter((entry) => parsed(entry)?.pathname === "/" && `.${host}`.endsWith(hostOf(entry))).sort((a, b) => hostOf(b).length - hostOf(a).length);
+  const [above] = sites.filter((entry) => !entry.match && parsed(entry)?.pathname === "/" && `.${host}`.endsWith(hostOf(entry))).sort((a, b) => hostOf(b).length - hostOf(a).length);
   const all = above && hostOf(above) === `.${host}` ? sites : [...sites, { ...above, site: host }];
   return all.map((entry) => (hostOf(entry).endsWith(`.${host}`) ? change(entry) : entry));
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
+	"github.com/harborlight/fairshare/internal/crawl/site"
 	"github.com/harborlight/fairshare/internal/search"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -27,8 +28,8 @@ func (s *Service) checkWatch(ctx context.Context, caller httpapi.Caller, w *api.
 
 func rulesOf(w api.Watch) []*wire.WatchRule {
 	rules := []*wire.WatchRule{{Within: w.Within, Ignore: w.Ignore}}
-	for _, site := range w.Sites {
-		rules = append(rules, &wire.WatchRule{Site: site.Site, Within: site.Within, Ignore: site.Ignore})
+	for _, s := range w.Sites {
+		rules = append(rules, site.Pages{Site: s.Site, Exact: s.Match == api.MatchExact}.Rule(s.Within, s.Ignore))
 	}
 	return rules
 }
@@ -37,9 +38,13 @@ func watchOf(rules []*wire.WatchRule) (w api.Watch) {
 	for i, r := range rules {
 		if i == 0 {
 			w.Within, w.Ignore = r.Within, r.Ignore
-		} else {
-			w.Sites = append(w.Sites, api.SiteWatch{Site: r.Site, Within: r.Within, Ignore: r.Ignore})
+			continue
 		}
+		s := api.SiteWatch{Site: r.Site, Within: r.Within, Ignore: r.Ignore}
+		if r.Match == wire.WatchRule_EXACT {
+			s.Match = api.MatchExact
+		}
+		w.Sites = append(w.Sites, s)
 	}
 	return w
 }

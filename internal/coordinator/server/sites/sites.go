@@ -28,7 +28,7 @@ func describe(in *wire.CollectionRecord, s ledger.Site) (api.Site, error) {
 	own, err := site.Of(s.Record)
 	shown := api.Site{
 		ID: s.ID, URL: own.URL, Metadata: own.Metadata, Scope: own.Scope, Limits: own.Limits, Politeness: s.NextSpec(own.Spec()).Politeness,
-		Every: own.Every, Listed: own.Listed, Paused: own.Paused || s.Schedule.Record.GetPaused(), Watch: watchOf(in, own), Schedule: httpapi.Optional(s.Schedule.ID),
+		Every: own.Every, Listed: own.Listed, Paused: own.Paused || s.Schedule.Record.GetPaused(), Watch: editWatch(in).ruleOf(own.Pages()), Schedule: httpapi.Optional(s.Schedule.ID),
 
 		LastCrawl: httpapi.Optional(s.Last.GetCrawl()), State: crawl.State(s.Last.GetState()), FinishedAt: httpapi.OptionalTime(s.Last.GetFinished()),
 		Pages: s.Last.GetPages(), Bytes: s.Last.GetBytes(), Problems: []crawl.WarningCode{}, SharedCrawl: s.Last.GetShared(),
@@ -116,41 +116,43 @@ func (s *Service) changeable(ctx context.Context, caller httpapi.Caller, path ht
 
 // plan lays a patch over a site, and returns the edit that stores the result. A site that is to be added has no record.
 func (s *Service) plan(ctx context.Context, caller httpapi.Caller, in *wire.CollectionRecord, old ledger.Site, patch api.SitePatch) (e ledger.SiteEdit, err error) {
-	own := site.New("")
+	own, from := site.New(""), site.Pages{}
 	if old.Record != nil {
 		if own, err = site.Of(old.Record); err != nil {
 			return e, err
 		}
+		from = own.Pages()
 	}
 	refusal := cmp.Or(httpapi.CheckMetadataWas(patch.MetadataWas, own.Metadata),
 		httpapi.CheckListWas("inclusions", patch.IncludeWas, own.Scope.Include), httpapi.CheckListWas("exclusions", patch.ExcludeWas, own.Scope.Exclude))
 	if patch.Paused != nil && !*patch.Paused && !own.Paused && old.Schedule.Record.GetPaused() {
 		refusal = fmt.Errorf("%w: the site is paused with all single pages of the schedule %s; resume that schedule", ledger.ErrConflict, old.Schedule.ID)
 	}
-	watch := cmp.Or(patch.Watch, new(watchOf(in, own)))
+	watch := editWatch(in)
+	if patch.WatchWas != nil && !isSame(*patch.WatchWas, watch.ruleOf(from)) {
+		refusal = httpapi.ErrChanged("watch")
+	}
 	settings := api.CrawlRequest{Scope: patch.Scope, Limits: patch.Limits, Politeness: patch.Politeness, Metadata: patch.Metadata}
 	before, after := own.Spec(), own.Spec()
 	settings.ApplyTo(&after)
 	own.Settings, own.Metadata = site.SettingsOf(after), after.Metadata
 	own.URL, own.Every = *cmp.Or(patch.URL, &own.URL), *cmp.Or(patch.Every, &own.Every)
 	own.Listed, own.Paused = *cmp.Or(patch.Listed, &own.Listed), *cmp.Or(patch.Paused, &own.Paused)
-	var watched []*wire.WatchRule
 	err = s.cfg.Limiters.RunCheck(ctx, caller, func() (err error) {
 		if wrong, ok := errors.AsType[*site.FieldError](own.Tidy()); ok {
 			return httpapi.Invalid("body."+wrong.Field, "%v", wrong.Err)
 		} else if err = s.cfg.Crawls.CheckScope(patch.Scope.Include, patch.Scope.Exclude); err != nil {
 			return err
-		} else if old.Record != nil || patch.Watch != nil {
-			watched, err = withWatch(in, own, *watch, patch.Watch != nil)
 		}
-		return err
+		refusal = cmp.Or(refusal, watch.change(from, own.Pages(), patch.Watch))
+		return watch.check("body.watch")
 	})
 	e = ledger.SiteEdit{Collection: in, By: caller.Name, Changes: []rules.SiteChange{{ID: old.ID, Old: old.Record, New: own.Record(in.Id), Shares: own.SharesRuns()}}}
 	e.First = func(state *rules.State, t *rules.Tx) error { // A repeated call gets none of these refusals.
-		if err := cmp.Or(refusal, state.Sites.CheckBounds(in.Tenant, before, settings.ApplyTo)); err != nil || watched == nil {
+		if err := cmp.Or(refusal, state.Sites.CheckBounds(in.Tenant, before, settings.ApplyTo)); err != nil {
 			return err
 		}
-		return putWatch(state, t, in, watched)
+		return watch.put(state, t)
 	}
 	return e, err
 }

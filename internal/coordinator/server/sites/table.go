@@ -130,13 +130,16 @@ func (s *Service) Import(ctx context.Context, caller httpapi.Caller, path httpap
 	if !q.Preview && ledger.SitesOfKey(s.cfg.Ledger, c.Record, key) != "" {
 		return api.SiteImport{Changes: []api.SiteChange{}, Notes: []string{"An earlier try with this Idempotency-Key has imported the table."}}, nil
 	}
-	p := &importPlan{Service: s, caller: caller, in: c.Record, listed: map[string]bool{}, checked: map[string]bool{}, paid: time.Now()}
+	p := &importPlan{Service: s, caller: caller, in: c.Record, listed: map[string]bool{}, checked: map[string]bool{}, paid: time.Now(), watch: editWatch(c.Record)}
 	p.answer = api.SiteImport{Preview: q.Preview, Changes: []api.SiteChange{}}
 	if err = p.read(ctx, site.NewTable(text)); err == nil && q.Others != "keep" {
 		err = p.removeOthers()
 	}
 	if err == nil && !q.Preview && p.answer.Removed > 0 {
 		err = caller.MustBe(httpapi.Admin, fmt.Sprintf("remove the %d sites that the table lacks; with others=keep they stay", p.answer.Removed))
+	}
+	if err == nil {
+		err = p.watch.check("body")
 	}
 	if err == nil {
 		growth := rules.GrowthOf(p.changes)
@@ -158,6 +161,7 @@ type importPlan struct {
 	paid    time.Time       // until when its tenant has paid for its work
 
 	changes []rules.SiteChange
+	watch   *watchEdit // A site whose scope changes takes its rule along.
 	answer  api.SiteImport
 }
 
@@ -214,9 +218,14 @@ func (p *importPlan) take(row site.Row, old ledger.Site) error {
 	shown := shownChange(row.Site, "changed")
 	if shown.Line = row.Line; old.Record == nil {
 		p.answer.Added, shown.Kind, old.ID = p.answer.Added+1, "added", ledger.NewSiteID()
-	} else if p.answer.Changed++; len(p.answer.Changes) < mostShown {
+	} else {
 		before, _ := site.Of(old.Record) // It has been decoded before.
-		shown.Columns = site.Differences(before, row.Site)
+		if p.answer.Changed++; len(p.answer.Changes) < mostShown {
+			shown.Columns = site.Differences(before, row.Site)
+		}
+		if err := p.watch.change(before.Pages(), row.Site.Pages(), nil); err != nil {
+			return err
+		}
 	}
 	if len(p.answer.Changes) < mostShown {
 		p.answer.Changes = append(p.answer.Changes, shown)
@@ -259,6 +268,9 @@ func (p *importPlan) store(ctx context.Context, key string) error {
 	for done := 0; ; {
 		began, step := time.Now(), p.changes[done:done+rules.FitInTxn(p.changes[done:])]
 		edit := ledger.SiteEdit{Collection: p.in, By: p.caller.Name, Changes: step}
+		if done == 0 { // The rules go first, since a repeat no longer sees the scopes that sites had.
+			edit.First = p.watch.put
+		}
 		last := done+len(step) == len(p.changes)
 		if last {
 			edit.Key, edit.Made = key, ledger.NewSiteID()
