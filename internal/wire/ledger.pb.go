@@ -500,6 +500,7 @@ type RenewReply struct {
 	Coordinators  []string         `protobuf:"bytes,23,rep,name=coordinators,proto3" json:"coordinators,omitempty"`                                                              // where it may beat
 	Witnessed     bool             `protobuf:"varint,24,opt,name=witnessed,proto3" json:"witnessed,omitempty"`                                                                   // the store has the lease, so that beats count
 	Jury          []string         `protobuf:"bytes,30,rep,name=jury,proto3" json:"jury,omitempty"`                                                                              // the addresses of those who may vouch for it
+	StandStill    bool             `protobuf:"varint,31,opt,name=stand_still,json=standStill,proto3" json:"stand_still,omitempty"`                                               // begin no request: the coordinators have lost the store, and may have been replaced
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -637,6 +638,13 @@ func (x *RenewReply) GetJury() []string {
 		return x.Jury
 	}
 	return nil
+}
+
+func (x *RenewReply) GetStandStill() bool {
+	if x != nil {
+		return x.StandStill
+	}
+	return false
 }
 
 // BeatRequest says that a worker lives, although its renewal is late.
@@ -1911,7 +1919,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04held\x18\x03 \x03(\v2!.fairshare.RenewRequest.HeldEntryR\x04held\x1aU\n" +
 	"\tHeldEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x122\n" +
-	"\x05value\x18\x02 \x01(\v2\x1c.fairshare.AssignmentVersionR\x05value:\x028\x01\"\xa3\x04\n" +
+	"\x05value\x18\x02 \x01(\v2\x1c.fairshare.AssignmentVersionR\x05value:\x028\x01\"\xc4\x04\n" +
 	"\n" +
 	"RenewReply\x12\x18\n" +
 	"\aexpired\x18\x01 \x01(\bR\aexpired\x12\x15\n" +
@@ -1931,7 +1939,9 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0fformer_ended_ms\x18\x16 \x01(\x03R\rformerEndedMs\x12\"\n" +
 	"\fcoordinators\x18\x17 \x03(\tR\fcoordinators\x12\x1c\n" +
 	"\twitnessed\x18\x18 \x01(\bR\twitnessed\x12\x12\n" +
-	"\x04jury\x18\x1e \x03(\tR\x04jury\x1a8\n" +
+	"\x04jury\x18\x1e \x03(\tR\x04jury\x12\x1f\n" +
+	"\vstand_still\x18\x1f \x01(\bR\n" +
+	"standStill\x1a8\n" +
 	"\n" +
 	"NewerEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

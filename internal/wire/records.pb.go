@@ -1170,6 +1170,59 @@ func (x *BackupRecord) GetFirm() int64 {
 	return 0
 }
 
+// BackupMark is written to the ledger before an object is stored, which then has all up to that write. See backup/marks.go.
+type BackupMark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`      // random, and never zero
+	After         int64                  `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"` // a revision that raft had committed before this was written
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupMark) Reset() {
+	*x = BackupMark{}
+	mi := &file_records_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupMark) ProtoMessage() {}
+
+func (x *BackupMark) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupMark.ProtoReflect.Descriptor instead.
+func (*BackupMark) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *BackupMark) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *BackupMark) GetAfter() int64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
 // Keyring is what follows from the cluster's secret, and must be noticed or kept when that changes.
 type Keyring struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1181,7 +1234,7 @@ type Keyring struct {
 
 func (x *Keyring) Reset() {
 	*x = Keyring{}
-	mi := &file_records_proto_msgTypes[12]
+	mi := &file_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1246,7 @@ func (x *Keyring) String() string {
 func (*Keyring) ProtoMessage() {}
 
 func (x *Keyring) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[12]
+	mi := &file_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1259,7 @@ func (x *Keyring) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keyring.ProtoReflect.Descriptor instead.
 func (*Keyring) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{12}
+	return file_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Keyring) GetOperator() []byte {
@@ -1230,13 +1283,14 @@ type LedgerChanges struct {
 	Format        int32                  `protobuf:"varint,2,opt,name=format,proto3" json:"format,omitempty"` // the wire.Format of its writer
 	Changes       []*LedgerChange        `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
 	Coordinators  []string               `protobuf:"bytes,4,rep,name=coordinators,proto3" json:"coordinators,omitempty"` // in a claim: where their successors can call them
+	Mark          uint64                 `protobuf:"fixed64,5,opt,name=mark,proto3" json:"mark,omitempty"`               // with data: the id of the BackupMark at its last revision; zero before format 15
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerChanges) Reset() {
 	*x = LedgerChanges{}
-	mi := &file_records_proto_msgTypes[13]
+	mi := &file_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1302,7 @@ func (x *LedgerChanges) String() string {
 func (*LedgerChanges) ProtoMessage() {}
 
 func (x *LedgerChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[13]
+	mi := &file_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1315,7 @@ func (x *LedgerChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerChanges.ProtoReflect.Descriptor instead.
 func (*LedgerChanges) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{13}
+	return file_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LedgerChanges) GetName() string {
@@ -1292,6 +1346,13 @@ func (x *LedgerChanges) GetCoordinators() []string {
 	return nil
 }
 
+func (x *LedgerChanges) GetMark() uint64 {
+	if x != nil {
+		return x.Mark
+	}
+	return 0
+}
+
 type LedgerChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1303,7 +1364,7 @@ type LedgerChange struct {
 
 func (x *LedgerChange) Reset() {
 	*x = LedgerChange{}
-	mi := &file_records_proto_msgTypes[14]
+	mi := &file_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1376,7 @@ func (x *LedgerChange) String() string {
 func (*LedgerChange) ProtoMessage() {}
 
 func (x *LedgerChange) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[14]
+	mi := &file_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1389,7 @@ func (x *LedgerChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerChange.ProtoReflect.Descriptor instead.
 func (*LedgerChange) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{14}
+	return file_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LedgerChange) GetKey() string {
@@ -1364,7 +1425,7 @@ type Generations struct {
 
 func (x *Generations) Reset() {
 	*x = Generations{}
-	mi := &file_records_proto_msgTypes[15]
+	mi := &file_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1437,7 @@ func (x *Generations) String() string {
 func (*Generations) ProtoMessage() {}
 
 func (x *Generations) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[15]
+	mi := &file_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1450,7 @@ func (x *Generations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generations.ProtoReflect.Descriptor instead.
 func (*Generations) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{15}
+	return file_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Generations) GetCurrent() int64 {
@@ -1418,7 +1479,7 @@ type HostRecord struct {
 
 func (x *HostRecord) Reset() {
 	*x = HostRecord{}
-	mi := &file_records_proto_msgTypes[16]
+	mi := &file_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1491,7 @@ func (x *HostRecord) String() string {
 func (*HostRecord) ProtoMessage() {}
 
 func (x *HostRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[16]
+	mi := &file_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1504,7 @@ func (x *HostRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRecord.ProtoReflect.Descriptor instead.
 func (*HostRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{16}
+	return file_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HostRecord) GetDelayMs() int64 {
@@ -1484,7 +1545,7 @@ type HostNote struct {
 
 func (x *HostNote) Reset() {
 	*x = HostNote{}
-	mi := &file_records_proto_msgTypes[17]
+	mi := &file_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1557,7 @@ func (x *HostNote) String() string {
 func (*HostNote) ProtoMessage() {}
 
 func (x *HostNote) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[17]
+	mi := &file_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1570,7 @@ func (x *HostNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostNote.ProtoReflect.Descriptor instead.
 func (*HostNote) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{17}
+	return file_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HostNote) GetCrawlDelay() int64 {
@@ -1570,7 +1631,7 @@ type HostWidth struct {
 
 func (x *HostWidth) Reset() {
 	*x = HostWidth{}
-	mi := &file_records_proto_msgTypes[18]
+	mi := &file_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1643,7 @@ func (x *HostWidth) String() string {
 func (*HostWidth) ProtoMessage() {}
 
 func (x *HostWidth) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[18]
+	mi := &file_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1656,7 @@ func (x *HostWidth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostWidth.ProtoReflect.Descriptor instead.
 func (*HostWidth) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{18}
+	return file_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HostWidth) GetConnections() int32 {
@@ -1660,7 +1721,7 @@ type Embedder struct {
 
 func (x *Embedder) Reset() {
 	*x = Embedder{}
-	mi := &file_records_proto_msgTypes[19]
+	mi := &file_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1733,7 @@ func (x *Embedder) String() string {
 func (*Embedder) ProtoMessage() {}
 
 func (x *Embedder) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[19]
+	mi := &file_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1746,7 @@ func (x *Embedder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Embedder.ProtoReflect.Descriptor instead.
 func (*Embedder) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{19}
+	return file_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Embedder) GetDomain() uint32 {
@@ -1728,7 +1789,7 @@ type Retirement struct {
 
 func (x *Retirement) Reset() {
 	*x = Retirement{}
-	mi := &file_records_proto_msgTypes[20]
+	mi := &file_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1801,7 @@ func (x *Retirement) String() string {
 func (*Retirement) ProtoMessage() {}
 
 func (x *Retirement) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[20]
+	mi := &file_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1814,7 @@ func (x *Retirement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retirement.ProtoReflect.Descriptor instead.
 func (*Retirement) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{20}
+	return file_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Retirement) GetNewest() string {
@@ -1788,7 +1849,7 @@ type RetiredRetry struct {
 
 func (x *RetiredRetry) Reset() {
 	*x = RetiredRetry{}
-	mi := &file_records_proto_msgTypes[21]
+	mi := &file_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1800,7 +1861,7 @@ func (x *RetiredRetry) String() string {
 func (*RetiredRetry) ProtoMessage() {}
 
 func (x *RetiredRetry) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[21]
+	mi := &file_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,7 +1874,7 @@ func (x *RetiredRetry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredRetry.ProtoReflect.Descriptor instead.
 func (*RetiredRetry) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{21}
+	return file_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RetiredRetry) GetTenant() string {
@@ -1855,7 +1916,7 @@ type KeptCrawl struct {
 
 func (x *KeptCrawl) Reset() {
 	*x = KeptCrawl{}
-	mi := &file_records_proto_msgTypes[22]
+	mi := &file_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +1928,7 @@ func (x *KeptCrawl) String() string {
 func (*KeptCrawl) ProtoMessage() {}
 
 func (x *KeptCrawl) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[22]
+	mi := &file_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +1941,7 @@ func (x *KeptCrawl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptCrawl.ProtoReflect.Descriptor instead.
 func (*KeptCrawl) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{22}
+	return file_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *KeptCrawl) GetTenant() string {
@@ -2006,7 +2067,7 @@ type ErasureCheck struct {
 
 func (x *ErasureCheck) Reset() {
 	*x = ErasureCheck{}
-	mi := &file_records_proto_msgTypes[23]
+	mi := &file_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +2079,7 @@ func (x *ErasureCheck) String() string {
 func (*ErasureCheck) ProtoMessage() {}
 
 func (x *ErasureCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[23]
+	mi := &file_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2092,7 @@ func (x *ErasureCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureCheck.ProtoReflect.Descriptor instead.
 func (*ErasureCheck) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{23}
+	return file_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ErasureCheck) GetEpoch() int64 {
@@ -2058,7 +2119,7 @@ type RetiredBytes struct {
 
 func (x *RetiredBytes) Reset() {
 	*x = RetiredBytes{}
-	mi := &file_records_proto_msgTypes[24]
+	mi := &file_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2070,7 +2131,7 @@ func (x *RetiredBytes) String() string {
 func (*RetiredBytes) ProtoMessage() {}
 
 func (x *RetiredBytes) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[24]
+	mi := &file_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2083,7 +2144,7 @@ func (x *RetiredBytes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredBytes.ProtoReflect.Descriptor instead.
 func (*RetiredBytes) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{24}
+	return file_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RetiredBytes) GetBytes() int64 {
@@ -2106,7 +2167,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_records_proto_msgTypes[25]
+	mi := &file_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2179,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[25]
+	mi := &file_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2192,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{25}
+	return file_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Deletion) GetTenant() string {
@@ -2176,7 +2237,7 @@ type RetiredCrawl struct {
 
 func (x *RetiredCrawl) Reset() {
 	*x = RetiredCrawl{}
-	mi := &file_records_proto_msgTypes[26]
+	mi := &file_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2249,7 @@ func (x *RetiredCrawl) String() string {
 func (*RetiredCrawl) ProtoMessage() {}
 
 func (x *RetiredCrawl) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[26]
+	mi := &file_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2262,7 @@ func (x *RetiredCrawl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredCrawl.ProtoReflect.Descriptor instead.
 func (*RetiredCrawl) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{26}
+	return file_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RetiredCrawl) GetRecord() *CrawlRecord {
@@ -2262,7 +2323,7 @@ type ScheduleRecord struct {
 
 func (x *ScheduleRecord) Reset() {
 	*x = ScheduleRecord{}
-	mi := &file_records_proto_msgTypes[27]
+	mi := &file_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2335,7 @@ func (x *ScheduleRecord) String() string {
 func (*ScheduleRecord) ProtoMessage() {}
 
 func (x *ScheduleRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[27]
+	mi := &file_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2348,7 @@ func (x *ScheduleRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleRecord.ProtoReflect.Descriptor instead.
 func (*ScheduleRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{27}
+	return file_records_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ScheduleRecord) GetTenant() string {
@@ -2397,7 +2458,7 @@ type SiteRecord struct {
 
 func (x *SiteRecord) Reset() {
 	*x = SiteRecord{}
-	mi := &file_records_proto_msgTypes[28]
+	mi := &file_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2409,7 +2470,7 @@ func (x *SiteRecord) String() string {
 func (*SiteRecord) ProtoMessage() {}
 
 func (x *SiteRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[28]
+	mi := &file_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2422,7 +2483,7 @@ func (x *SiteRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteRecord.ProtoReflect.Descriptor instead.
 func (*SiteRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{28}
+	return file_records_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SiteRecord) GetCollection() string {
@@ -2491,7 +2552,7 @@ type RunResult struct {
 
 func (x *RunResult) Reset() {
 	*x = RunResult{}
-	mi := &file_records_proto_msgTypes[29]
+	mi := &file_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2503,7 +2564,7 @@ func (x *RunResult) String() string {
 func (*RunResult) ProtoMessage() {}
 
 func (x *RunResult) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[29]
+	mi := &file_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2516,7 +2577,7 @@ func (x *RunResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunResult.ProtoReflect.Descriptor instead.
 func (*RunResult) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{29}
+	return file_records_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RunResult) GetCrawl() string {
@@ -2599,7 +2660,7 @@ type ScheduleRuns struct {
 
 func (x *ScheduleRuns) Reset() {
 	*x = ScheduleRuns{}
-	mi := &file_records_proto_msgTypes[30]
+	mi := &file_records_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2611,7 +2672,7 @@ func (x *ScheduleRuns) String() string {
 func (*ScheduleRuns) ProtoMessage() {}
 
 func (x *ScheduleRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[30]
+	mi := &file_records_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2624,7 +2685,7 @@ func (x *ScheduleRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleRuns.ProtoReflect.Descriptor instead.
 func (*ScheduleRuns) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{30}
+	return file_records_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ScheduleRuns) GetDue() int64 {
@@ -2728,7 +2789,7 @@ type Webhooks struct {
 
 func (x *Webhooks) Reset() {
 	*x = Webhooks{}
-	mi := &file_records_proto_msgTypes[31]
+	mi := &file_records_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +2801,7 @@ func (x *Webhooks) String() string {
 func (*Webhooks) ProtoMessage() {}
 
 func (x *Webhooks) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[31]
+	mi := &file_records_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,7 +2814,7 @@ func (x *Webhooks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Webhooks.ProtoReflect.Descriptor instead.
 func (*Webhooks) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{31}
+	return file_records_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Webhooks) GetWebhooks() []*Webhook {
@@ -2777,7 +2838,7 @@ type Webhook struct {
 
 func (x *Webhook) Reset() {
 	*x = Webhook{}
-	mi := &file_records_proto_msgTypes[32]
+	mi := &file_records_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2789,7 +2850,7 @@ func (x *Webhook) String() string {
 func (*Webhook) ProtoMessage() {}
 
 func (x *Webhook) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[32]
+	mi := &file_records_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2802,7 +2863,7 @@ func (x *Webhook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Webhook.ProtoReflect.Descriptor instead.
 func (*Webhook) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{32}
+	return file_records_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Webhook) GetId() string {
@@ -2858,7 +2919,7 @@ type WebhookStatus struct {
 
 func (x *WebhookStatus) Reset() {
 	*x = WebhookStatus{}
-	mi := &file_records_proto_msgTypes[33]
+	mi := &file_records_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2870,7 +2931,7 @@ func (x *WebhookStatus) String() string {
 func (*WebhookStatus) ProtoMessage() {}
 
 func (x *WebhookStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[33]
+	mi := &file_records_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2883,7 +2944,7 @@ func (x *WebhookStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WebhookStatus.ProtoReflect.Descriptor instead.
 func (*WebhookStatus) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{33}
+	return file_records_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WebhookStatus) GetError() string {
@@ -2921,7 +2982,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_records_proto_msgTypes[34]
+	mi := &file_records_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2933,7 +2994,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[34]
+	mi := &file_records_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2946,7 +3007,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{34}
+	return file_records_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Event) GetWaiting() []string {
@@ -3038,7 +3099,7 @@ type EventBatch struct {
 
 func (x *EventBatch) Reset() {
 	*x = EventBatch{}
-	mi := &file_records_proto_msgTypes[35]
+	mi := &file_records_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3050,7 +3111,7 @@ func (x *EventBatch) String() string {
 func (*EventBatch) ProtoMessage() {}
 
 func (x *EventBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[35]
+	mi := &file_records_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3063,7 +3124,7 @@ func (x *EventBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventBatch.ProtoReflect.Descriptor instead.
 func (*EventBatch) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{35}
+	return file_records_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *EventBatch) GetTenant() string {
@@ -3096,7 +3157,7 @@ type Events struct {
 
 func (x *Events) Reset() {
 	*x = Events{}
-	mi := &file_records_proto_msgTypes[36]
+	mi := &file_records_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3108,7 +3169,7 @@ func (x *Events) String() string {
 func (*Events) ProtoMessage() {}
 
 func (x *Events) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[36]
+	mi := &file_records_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3121,7 +3182,7 @@ func (x *Events) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Events.ProtoReflect.Descriptor instead.
 func (*Events) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{36}
+	return file_records_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Events) GetEvents() []*Event {
@@ -3268,15 +3329,20 @@ const file_records_proto_rawDesc = "" +
 	" \x01(\x03R\x03bid\x12!\n" +
 	"\funrenewed_ms\x18\v \x01(\x03R\vunrenewedMs\x12\x12\n" +
 	"\x04firm\x18\f \x01(\x03R\x04firmJ\x04\b\x06\x10\n" +
-	"\"B\n" +
+	"\"2\n" +
+	"\n" +
+	"BackupMark\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x03R\x05after\"B\n" +
 	"\aKeyring\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\fR\boperator\x12\x1b\n" +
-	"\tread_keys\x18\x02 \x03(\tR\breadKeys\"\x92\x01\n" +
+	"\tread_keys\x18\x02 \x03(\tR\breadKeys\"\xa6\x01\n" +
 	"\rLedgerChanges\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06format\x18\x02 \x01(\x05R\x06format\x121\n" +
 	"\achanges\x18\x03 \x03(\v2\x17.fairshare.LedgerChangeR\achanges\x12\"\n" +
-	"\fcoordinators\x18\x04 \x03(\tR\fcoordinators\"P\n" +
+	"\fcoordinators\x18\x04 \x03(\tR\fcoordinators\x12\x12\n" +
+	"\x04mark\x18\x05 \x01(\x06R\x04mark\"P\n" +
 	"\fLedgerChange\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -3459,7 +3525,7 @@ func file_records_proto_rawDescGZIP() []byte {
 	return file_records_proto_rawDescData
 }
 
-var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_records_proto_goTypes = []any{
 	(*CrawlRecord)(nil),    // 0: fairshare.CrawlRecord
 	(*Suspicion)(nil),      // 1: fairshare.Suspicion
@@ -3473,67 +3539,68 @@ var file_records_proto_goTypes = []any{
 	(*LeaseRecord)(nil),    // 9: fairshare.LeaseRecord
 	(*LeaderRecord)(nil),   // 10: fairshare.LeaderRecord
 	(*BackupRecord)(nil),   // 11: fairshare.BackupRecord
-	(*Keyring)(nil),        // 12: fairshare.Keyring
-	(*LedgerChanges)(nil),  // 13: fairshare.LedgerChanges
-	(*LedgerChange)(nil),   // 14: fairshare.LedgerChange
-	(*Generations)(nil),    // 15: fairshare.Generations
-	(*HostRecord)(nil),     // 16: fairshare.HostRecord
-	(*HostNote)(nil),       // 17: fairshare.HostNote
-	(*HostWidth)(nil),      // 18: fairshare.HostWidth
-	(*Embedder)(nil),       // 19: fairshare.Embedder
-	(*Retirement)(nil),     // 20: fairshare.Retirement
-	(*RetiredRetry)(nil),   // 21: fairshare.RetiredRetry
-	(*KeptCrawl)(nil),      // 22: fairshare.KeptCrawl
-	(*ErasureCheck)(nil),   // 23: fairshare.ErasureCheck
-	(*RetiredBytes)(nil),   // 24: fairshare.RetiredBytes
-	(*Deletion)(nil),       // 25: fairshare.Deletion
-	(*RetiredCrawl)(nil),   // 26: fairshare.RetiredCrawl
-	(*ScheduleRecord)(nil), // 27: fairshare.ScheduleRecord
-	(*SiteRecord)(nil),     // 28: fairshare.SiteRecord
-	(*RunResult)(nil),      // 29: fairshare.RunResult
-	(*ScheduleRuns)(nil),   // 30: fairshare.ScheduleRuns
-	(*Webhooks)(nil),       // 31: fairshare.Webhooks
-	(*Webhook)(nil),        // 32: fairshare.Webhook
-	(*WebhookStatus)(nil),  // 33: fairshare.WebhookStatus
-	(*Event)(nil),          // 34: fairshare.Event
-	(*EventBatch)(nil),     // 35: fairshare.EventBatch
-	(*Events)(nil),         // 36: fairshare.Events
-	nil,                    // 37: fairshare.SignIn.RolesEntry
-	nil,                    // 38: fairshare.HostNote.RefusalsEntry
-	nil,                    // 39: fairshare.HostNote.ReadersEntry
-	(*SeedListRef)(nil),    // 40: fairshare.SeedListRef
-	(*Lease)(nil),          // 41: fairshare.Lease
-	(*RobotsRules)(nil),    // 42: fairshare.RobotsRules
-	(*Member)(nil),         // 43: fairshare.Member
-	(*Head)(nil),           // 44: fairshare.Head
-	(*SealedFile)(nil),     // 45: fairshare.SealedFile
-	(*Ref)(nil),            // 46: fairshare.Ref
+	(*BackupMark)(nil),     // 12: fairshare.BackupMark
+	(*Keyring)(nil),        // 13: fairshare.Keyring
+	(*LedgerChanges)(nil),  // 14: fairshare.LedgerChanges
+	(*LedgerChange)(nil),   // 15: fairshare.LedgerChange
+	(*Generations)(nil),    // 16: fairshare.Generations
+	(*HostRecord)(nil),     // 17: fairshare.HostRecord
+	(*HostNote)(nil),       // 18: fairshare.HostNote
+	(*HostWidth)(nil),      // 19: fairshare.HostWidth
+	(*Embedder)(nil),       // 20: fairshare.Embedder
+	(*Retirement)(nil),     // 21: fairshare.Retirement
+	(*RetiredRetry)(nil),   // 22: fairshare.RetiredRetry
+	(*KeptCrawl)(nil),      // 23: fairshare.KeptCrawl
+	(*ErasureCheck)(nil),   // 24: fairshare.ErasureCheck
+	(*RetiredBytes)(nil),   // 25: fairshare.RetiredBytes
+	(*Deletion)(nil),       // 26: fairshare.Deletion
+	(*RetiredCrawl)(nil),   // 27: fairshare.RetiredCrawl
+	(*ScheduleRecord)(nil), // 28: fairshare.ScheduleRecord
+	(*SiteRecord)(nil),     // 29: fairshare.SiteRecord
+	(*RunResult)(nil),      // 30: fairshare.RunResult
+	(*ScheduleRuns)(nil),   // 31: fairshare.ScheduleRuns
+	(*Webhooks)(nil),       // 32: fairshare.Webhooks
+	(*Webhook)(nil),        // 33: fairshare.Webhook
+	(*WebhookStatus)(nil),  // 34: fairshare.WebhookStatus
+	(*Event)(nil),          // 35: fairshare.Event
+	(*EventBatch)(nil),     // 36: fairshare.EventBatch
+	(*Events)(nil),         // 37: fairshare.Events
+	nil,                    // 38: fairshare.SignIn.RolesEntry
+	nil,                    // 39: fairshare.HostNote.RefusalsEntry
+	nil,                    // 40: fairshare.HostNote.ReadersEntry
+	(*SeedListRef)(nil),    // 41: fairshare.SeedListRef
+	(*Lease)(nil),          // 42: fairshare.Lease
+	(*RobotsRules)(nil),    // 43: fairshare.RobotsRules
+	(*Member)(nil),         // 44: fairshare.Member
+	(*Head)(nil),           // 45: fairshare.Head
+	(*SealedFile)(nil),     // 46: fairshare.SealedFile
+	(*Ref)(nil),            // 47: fairshare.Ref
 }
 var file_records_proto_depIdxs = []int32{
 	1,  // 0: fairshare.CrawlRecord.suspicion:type_name -> fairshare.Suspicion
-	40, // 1: fairshare.CrawlRecord.lists:type_name -> fairshare.SeedListRef
+	41, // 1: fairshare.CrawlRecord.lists:type_name -> fairshare.SeedListRef
 	8,  // 2: fairshare.TenantRecord.limits:type_name -> fairshare.TenantLimits
 	6,  // 3: fairshare.TenantRecord.sign_in:type_name -> fairshare.SignIn
-	37, // 4: fairshare.SignIn.roles:type_name -> fairshare.SignIn.RolesEntry
-	41, // 5: fairshare.LeaseRecord.lease:type_name -> fairshare.Lease
-	14, // 6: fairshare.LedgerChanges.changes:type_name -> fairshare.LedgerChange
-	18, // 7: fairshare.HostNote.width:type_name -> fairshare.HostWidth
-	38, // 8: fairshare.HostNote.refusals:type_name -> fairshare.HostNote.RefusalsEntry
-	39, // 9: fairshare.HostNote.readers:type_name -> fairshare.HostNote.ReadersEntry
-	19, // 10: fairshare.HostWidth.embedders:type_name -> fairshare.Embedder
-	42, // 11: fairshare.HostWidth.robots:type_name -> fairshare.RobotsRules
-	43, // 12: fairshare.KeptCrawl.member:type_name -> fairshare.Member
+	38, // 4: fairshare.SignIn.roles:type_name -> fairshare.SignIn.RolesEntry
+	42, // 5: fairshare.LeaseRecord.lease:type_name -> fairshare.Lease
+	15, // 6: fairshare.LedgerChanges.changes:type_name -> fairshare.LedgerChange
+	19, // 7: fairshare.HostNote.width:type_name -> fairshare.HostWidth
+	39, // 8: fairshare.HostNote.refusals:type_name -> fairshare.HostNote.RefusalsEntry
+	40, // 9: fairshare.HostNote.readers:type_name -> fairshare.HostNote.ReadersEntry
+	20, // 10: fairshare.HostWidth.embedders:type_name -> fairshare.Embedder
+	43, // 11: fairshare.HostWidth.robots:type_name -> fairshare.RobotsRules
+	44, // 12: fairshare.KeptCrawl.member:type_name -> fairshare.Member
 	0,  // 13: fairshare.RetiredCrawl.record:type_name -> fairshare.CrawlRecord
-	44, // 14: fairshare.RetiredCrawl.head:type_name -> fairshare.Head
-	45, // 15: fairshare.RetiredCrawl.files:type_name -> fairshare.SealedFile
-	22, // 16: fairshare.RetiredCrawl.kept:type_name -> fairshare.KeptCrawl
-	28, // 17: fairshare.ScheduleRecord.site:type_name -> fairshare.SiteRecord
-	29, // 18: fairshare.ScheduleRuns.ended:type_name -> fairshare.RunResult
-	29, // 19: fairshare.ScheduleRuns.good:type_name -> fairshare.RunResult
-	32, // 20: fairshare.Webhooks.webhooks:type_name -> fairshare.Webhook
-	46, // 21: fairshare.EventBatch.ref:type_name -> fairshare.Ref
-	46, // 22: fairshare.EventBatch.twin:type_name -> fairshare.Ref
-	34, // 23: fairshare.Events.events:type_name -> fairshare.Event
+	45, // 14: fairshare.RetiredCrawl.head:type_name -> fairshare.Head
+	46, // 15: fairshare.RetiredCrawl.files:type_name -> fairshare.SealedFile
+	23, // 16: fairshare.RetiredCrawl.kept:type_name -> fairshare.KeptCrawl
+	29, // 17: fairshare.ScheduleRecord.site:type_name -> fairshare.SiteRecord
+	30, // 18: fairshare.ScheduleRuns.ended:type_name -> fairshare.RunResult
+	30, // 19: fairshare.ScheduleRuns.good:type_name -> fairshare.RunResult
+	33, // 20: fairshare.Webhooks.webhooks:type_name -> fairshare.Webhook
+	47, // 21: fairshare.EventBatch.ref:type_name -> fairshare.Ref
+	47, // 22: fairshare.EventBatch.twin:type_name -> fairshare.Ref
+	35, // 23: fairshare.Events.events:type_name -> fairshare.Event
 	24, // [24:24] is the sub-list for method output_type
 	24, // [24:24] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
@@ -3556,7 +3623,7 @@ func file_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_records_proto_rawDesc), len(file_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

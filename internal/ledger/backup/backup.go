@@ -8,8 +8,8 @@
 //
 // # Recording
 //
-// One coordinator stores the latest values of the keys that have changed, about ten
-// times a second, and sooner if a user waits. It then writes the revision that it has reached to rules.BackupKey,
+// One coordinator stores the latest values of the keys that have changed, about ten times a second, and sooner if a user waits.
+// It first writes a mark to the ledger, and stores all up to that. It then announces the mark's revision in rules.BackupKey,
 // from which all coordinators learn it. Whichever wrote that key last carries on, and
 // another takes over if it is stuck. Now and then it stores a snapshot, and deletes
 // what that replaces. See record.go.
@@ -17,8 +17,8 @@
 // # Epochs
 //
 // To bootstrap is to form a new raft group. Whenever the coordinators do, the new group opens
-// an epoch: it closes all earlier epochs in the store, compares the ledger with what they
-// left, and restores it if it is behind. See claim.go and open.go.
+// an epoch: it closes all earlier epochs in the store, looks in the ledger for the mark of
+// their last object, and restores the ledger if it lacks that. See claim.go, open.go and marks.go.
 //
 // The store has no conditional writes, and needs none. A recorder stores an object and
 // then checks that its epoch is not closed. A new group closes that epoch and then lists
@@ -90,10 +90,12 @@ type Backup struct {
 
 	group      atomic.Uint64
 	attachedAt time.Time
-	record     record // as of the last Snapshot
+	record     record           // as of the last Snapshot
+	marks      map[string]int64 // likewise: the revision of each, by key
 	reminder   wait.Reminder
 
 	lease          lease
+	othersLease    lease       // the latest that another coordinator of the group has told of
 	loaded         atomic.Bool // Snapshot has returned the ledger
 	formerLeaseEnd time.Time   // see outwait
 
@@ -196,6 +198,7 @@ func (w *Backup) Snapshot(ctx context.Context) ([]kv.Entry, int64, error) {
 			if w.lease.left() == 0 {
 				w.inheritLease(ctx)
 			}
+			w.marks = markRevisions(entries)
 			w.loaded.Store(true)
 			w.obstacle.Store(nil)
 			w.cfg.Tried()
@@ -234,7 +237,7 @@ func whyWaiting(err error) string {
 // Watch records the changes that it delivers. It fails with kv.ErrSuperseded
 // if the epoch has been closed although its raft group is still at work.
 func (w *Backup) Watch(ctx context.Context, after int64, deliver func([]kv.Entry)) error {
-	r := newRecorder(w.KV, objects{w.cfg.Store, w.objects.coordinators, repeats{lanes: 1, during: takeoverAfter / 2}}, w.record, after)
+	r := newRecorder(w.KV, objects{w.cfg.Store, w.objects.coordinators, repeats{lanes: 1, during: takeoverAfter / 2}}, w.record, w.marks, after)
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error {
 		return w.KV.Watch(ctx, after, func(entries []kv.Entry) {
@@ -247,18 +250,7 @@ func (w *Backup) Watch(ctx context.Context, after int64, deliver func([]kv.Entry
 	})
 	tasks.Go(func() error {
 		for r.awaitTurn(ctx) {
-			w.storingSince.CompareAndSwap(nil, new(time.Now()))
-			current, to, err := r.storeChanges(ctx)
-			w.full.Store(errors.Is(err, store.ErrFull))
-			if r.hasPassed(current) { // Another found room while the refusal was on its way.
-				w.full.Store(false)
-			}
-			if err == nil {
-				w.storingSince.Store(nil)
-				err = r.announce(ctx, current, to)
-			} else {
-				w.failed.Store(true)
-			}
+			err := w.recordOnce(ctx, r)
 			if errors.Is(err, errClosed) && w.yield(ctx) != nil {
 				return kv.ErrSuperseded
 			}
@@ -279,7 +271,28 @@ func (w *Backup) Watch(ctx context.Context, after int64, deliver func([]kv.Entry
 	})
 	tasks.Go(func() error { return w.keepChecking(ctx, r.objects, w.record.epoch()) })
 	tasks.Go(func() error { return w.keepTelling(ctx) })
+	tasks.Go(func() error { return w.keepAskingForLeases(ctx) })
 	return tasks.Wait()
+}
+
+// recordOnce stores what is not backed up, and announces it.
+func (w *Backup) recordOnce(ctx context.Context, r *recorder) error {
+	next, err := r.prepareChanges(ctx)
+	if err != nil { // This says nothing of the store.
+		return err
+	}
+	w.storingSince.CompareAndSwap(nil, new(time.Now()))
+	err = r.store(ctx, next)
+	w.full.Store(errors.Is(err, store.ErrFull))
+	if r.hasPassed(next.follows) { // Another found room while the refusal was on its way.
+		w.full.Store(false)
+	}
+	if err != nil {
+		w.failed.Store(true)
+		return err
+	}
+	w.storingSince.Store(nil)
+	return r.announce(ctx, next)
 }
 
 func (w *Backup) warn(ctx context.Context, message string, err error) {
@@ -291,9 +304,9 @@ func (w *Backup) warn(ctx context.Context, message string, err error) {
 // errOvertaken means that another coordinator of the same group was quicker.
 var errOvertaken = errors.New("another coordinator has written to the ledger meanwhile")
 
-// apply makes one transaction, and returns its revision.
-func apply(ctx context.Context, data kv.KV, txn kv.Txn) (int64, error) {
-	held, revision, err := data.Apply(ctx, []kv.Txn{txn})
+// apply makes one transaction, and returns its revision. Any further ones go with it, and may fail.
+func apply(ctx context.Context, data kv.KV, txns ...kv.Txn) (int64, error) {
+	held, revision, err := data.Apply(ctx, txns)
 	if err == nil && !held[0] {
 		err = errOvertaken
 	}

@@ -90,7 +90,7 @@ func TestWhileTheStoreIsAwayTheLastBackedUpProgressIsShown(t *testing.T) {
 		h := s.submit()
 		s.saveMany(h, 3)
 		s.cutStore()
-		s.saveMany(h, 100) // more heads than a crawl keeps
+		s.saveMany(h, 100)
 		s.save(h, wire.Ending_FINISH)
 		began := time.Now()
 		s.wantShown(h, crawl.Running, 3)

@@ -17,7 +17,7 @@ import (
 
 // claim gives the group an epoch with a higher number than any other group's, and passes each epoch that it
 // has closed to closed. The listing that it returns has every object that those can have called backed up.
-func (w *Backup) claim(ctx context.Context, revision int64, closed func(epoch)) (epoch, []object, error) {
+func (w *Backup) claim(ctx context.Context, closed func(epoch)) (epoch, []object, error) {
 	// Good disks know what the first listing would show. If they are wrong, the next one says so.
 	all, err := []object{{epoch: w.record.epoch(), kind: kindClaim}}, error(nil)
 	if w.record.GetEpoch() == 0 {
@@ -32,10 +32,12 @@ func (w *Backup) claim(ctx context.Context, revision int64, closed func(epoch)) 
 		if len(markers) == 0 {
 			return claimed, all, nil
 		}
-		if err := w.agreeOn(ctx, claimed.number, revision, all); err != nil {
+		if err := w.agreeOn(ctx, claimed.number, all); err != nil {
 			return epoch{}, nil, err
 		}
-		if err := each(ctx, markers, func(ctx context.Context, _ int, o object) error { return w.objects.put(store.ToBeListed(ctx), o, nil) }); err != nil {
+		if err := each(ctx, markers, func(ctx context.Context, _ int, o object) error {
+			return w.objects.put(store.ToBeListed(ctx), o, body{})
+		}); err != nil {
 			return epoch{}, nil, err
 		}
 		for _, o := range markers {
@@ -74,7 +76,7 @@ func (w *Backup) bid() int64 {
 // agreeOn makes a number the group's bid. If one coordinator closed a second set's epoch while another
 // opened the one that this set has closed, both sets would stop. It also fails if the coordinators
 // have bootstrapped again since the listing was made, so that a slow one never closes its successors' epoch.
-func (w *Backup) agreeOn(ctx context.Context, number, revision int64, all []object) error {
+func (w *Backup) agreeOn(ctx context.Context, number int64, all []object) error {
 	if number == w.bid() {
 		ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 		defer cancel()
@@ -90,7 +92,6 @@ func (w *Backup) agreeOn(ctx context.Context, number, revision int64, all []obje
 	next := new(wire.BackupRecord)
 	proto.Merge(next, w.record.BackupRecord)
 	next.Bid = number
-	next.Restoring = next.Restoring || isBehind(w.record, revision, latest(all)) // This write adds a revision, which must not hide a lack.
 	written, err := w.record.replace(ctx, w.KV, next)
 	if err == nil {
 		w.record = written

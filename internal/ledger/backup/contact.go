@@ -2,6 +2,7 @@ package backup
 
 // Coordinators that reach neither the store nor their successors cannot be told that they have been replaced. So a coordinator
 // may answer users only for Lease after the store last said that its epoch is open, and a restore waits for as long.
+// Their workers may begin requests only while some coordinator of the group has such a lease.
 
 import (
 	"context"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
 const (
@@ -50,6 +52,27 @@ func (w *Backup) CheckContact() error {
 		return errLapsed
 	}
 	return nil
+}
+
+// MayBeReplaced reports whether no coordinator of the group is known to have a lease, so that successors may be at work.
+func (w *Backup) MayBeReplaced() bool { return w.CheckContact() != nil && w.othersLease.left() == 0 }
+
+// keepAskingForLeases lets a coordinator that alone has lost the store keep its workers fetching.
+func (w *Backup) keepAskingForLeases(ctx context.Context) error {
+	return wait.Every(ctx, checkInterval, func() error {
+		if max(w.lease.left(), w.othersLease.left()) > Lease/2 {
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+		defer cancel()
+		var calls sync.WaitGroup
+		asked := time.Now()
+		for _, address := range w.cfg.Coordinators {
+			calls.Go(func() { w.othersLease.extend(asked.Add(w.cfg.AskLease(ctx, address, w.group.Load()))) })
+		}
+		calls.Wait()
+		return nil
+	})
 }
 
 // LeaseLeft returns what another coordinator of a raft group may take over of this one's lease.

@@ -8,6 +8,7 @@ package backup
 //	ledger/EPOCH/closed             another group has taken over; it is empty
 //
 // FROM is always the revision that the ledger called backed up when the object was made.
+// TO is the revision of the object's mark, whose id it holds: see marks.go.
 // An object with data is stored twice, the second time with ".twin" after its name, and either will do.
 // Any other name in such a folder only says that the number is taken. Format 6 has left some.
 
@@ -137,17 +138,23 @@ func (s objects) listOnce(ctx context.Context) (all []object, _ error) {
 	return all, nil
 }
 
+// A body is what an object with data holds.
+type body struct {
+	entries []kv.Entry
+	mark    uint64
+}
+
 // encode returns an object's content, with those of the entries that are durable. It sorts
 // them, because two coordinators may store the same name, and a name must have one content.
-func (s objects) encode(o object, entries []kv.Entry) ([]byte, error) {
-	content := &wire.LedgerChanges{Name: o.name(), Format: wire.Format}
+func (s objects) encode(o object, b body) ([]byte, error) {
+	content := &wire.LedgerChanges{Name: o.name(), Format: wire.Format, Mark: b.mark}
 	switch o.kind {
 	case kindClosed:
 		return nil, nil
 	case kindClaim:
 		content.Coordinators = s.coordinators
 	}
-	for _, e := range entries {
+	for _, e := range b.entries {
 		if rules.Durable(e.Key) {
 			content.Changes = append(content.Changes, &wire.LedgerChange{Key: e.Key, Value: e.Value, Deleted: e.Version == 0})
 		}
@@ -158,8 +165,8 @@ func (s objects) encode(o object, entries []kv.Entry) ([]byte, error) {
 }
 
 // put stores every copy of an object. If the store is full, it makes what room it can.
-func (s objects) put(ctx context.Context, o object, entries []kv.Entry) error {
-	data, err := s.encode(o, entries)
+func (s objects) put(ctx context.Context, o object, b body) error {
+	data, err := s.encode(o, b)
 	if err != nil {
 		return err
 	}
@@ -271,7 +278,7 @@ func (s objects) reclaim(ctx context.Context, claim object) error {
 			return errClosed
 		}
 	}
-	return s.put(ctx, claim, nil)
+	return s.put(ctx, claim, body{})
 }
 
 func (s objects) deleteIf(ctx context.Context, all []object, doomed func(object) bool) error {

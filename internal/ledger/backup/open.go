@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -139,25 +140,24 @@ func (w *Backup) plan(ctx context.Context, entries []kv.Entry, revision int64) (
 	if err := w.checkBaton(ctx); err != nil {
 		return plan{}, err
 	}
-	claimed, all, err := w.claim(ctx, revision, func(closed epoch) { former.give(ctx, closed) })
+	claimed, all, err := w.claim(ctx, func(closed epoch) { former.give(ctx, closed) })
 	if err != nil {
 		return plan{}, err
 	}
 	p, stored := plan{epoch: claimed, values: durableValues(entries)}, latest(all)
-	behind, err := w.lacks(ctx, entries, revision, stored)
-	if err == nil && behind {
-		p.restored = stored[len(stored)-1].name()
-		p.values, err = w.objects.load(ctx, stored)
-	}
+	restored, err := w.restore(ctx, entries, revision, stored)
 	if err != nil {
 		return plan{}, err
 	}
+	if restored != nil {
+		p.values, p.restored = restored, stored[len(stored)-1].name()
+	}
 	former.calls.Wait()
-	if behind {
+	if restored != nil {
 		// These may be other machines, on which the former addresses mean something else.
 		wait.Sleep(ctx, time.Until(former.deadline))
 	}
-	if behind && w.record.GetEpoch() == 0 && !w.cfg.Bootstrapping().Overridden { // The disks were empty, so the former coordinators may still have theirs.
+	if restored != nil && w.record.GetEpoch() == 0 && !w.cfg.Bootstrapping().Overridden { // The disks were empty, so the former coordinators may still have theirs.
 		w.outwait(ctx, &former)
 	}
 	p.renewed = w.lastRenewal(&former)
@@ -171,54 +171,36 @@ func (w *Backup) lastRenewal(former *notice) time.Time {
 	return cmp.Or(w.cfg.Bootstrapping().QuorumEnded, w.attachedAt)
 }
 
-// lacks reports whether the ledger must be restored from the store's latest objects.
-func (w *Backup) lacks(ctx context.Context, entries []kv.Entry, revision int64, stored []object) (bool, error) {
-	switch {
+// restore returns the values of the store's latest objects, or nil if the ledger has all of those.
+func (w *Backup) restore(ctx context.Context, entries []kv.Entry, revision int64, stored []object) (map[string][]byte, error) {
+	found, err := w.compare(ctx, entries, revision, stored)
+	if err != nil || found == upToDate {
+		return nil, err
+	}
+	values, err := w.objects.load(ctx, stored)
+	if found == unmarked && err == nil && maps.EqualFunc(values, durableValues(entries), bytes.Equal) {
+		return nil, nil // An idle cluster of an earlier release ends with a snapshot that nobody announced.
+	}
+	return values, err
+}
+
+// compare finds out how a ledger stands to the store's latest objects.
+func (w *Backup) compare(ctx context.Context, entries []kv.Entry, revision int64, stored []object) (standing, error) {
+	switch own := w.record; {
+	case len(stored) == 0 && own.GetRestoring():
+		return behind, errors.New("the copy from which the ledger was being restored is gone")
 	case len(stored) > 0 && stored[0].epoch.group == w.group.Load():
-		return false, errOvertaken // The epoch was opened after these entries were read.
-	case len(stored) == 0 && w.record.GetRestoring():
-		return false, errors.New("the copy from which the ledger was being restored is gone")
-	case isBehind(w.record, revision, stored):
-		return true, nil
-	}
-	return w.hasDiverged(ctx, entries, stored)
-}
-
-// isBehind reports whether the store's latest objects have anything that the ledger lacks.
-// Revisions can be compared only within an epoch. The ledger's own is no proof by itself,
-// since an old disk may end in writes of a deposed leader that nobody else accepted.
-func isBehind(own record, revision int64, stored []object) bool {
-	switch {
+		return behind, errOvertaken // The epoch was opened after these entries were read.
 	case len(stored) == 0, failpoint.On("never-behind"):
-		return false
+		return upToDate, nil
 	case own.GetRestoring():
-		return true
-	case own.epoch() != stored[0].epoch:
-		return own.GetEpoch() <= stored[0].epoch.number
+		return behind, nil
+	case own.epoch() == stored[0].epoch:
+		return w.compareMarks(ctx, entries, revision, stored)
+	case own.GetEpoch() > stored[0].epoch.number: // It was compared with them when its own epoch began.
+		return upToDate, nil
 	}
-	return slices.ContainsFunc(stored, func(o object) bool { return o.to > revision || o.from > own.GetWitnessed() })
-}
-
-// hasDiverged is for a ledger that has as many revisions as the store, but never heard that the last object
-// was stored. Its latest revisions may be a deposed leader's, and not those of the object. Only the contents can tell.
-func (w *Backup) hasDiverged(ctx context.Context, entries []kv.Entry, stored []object) (bool, error) {
-	if len(stored) == 0 {
-		return false, nil
-	}
-	last := stored[len(stored)-1]
-	if last.epoch != w.record.epoch() || last.to <= w.record.GetWitnessed() {
-		return false, nil
-	}
-	content, err := w.objects.get(ctx, last)
-	if isLost(err) {
-		return false, nil // nothing could be restored from it
-	}
-	own := make(map[string]kv.Entry, len(entries))
-	for _, e := range entries {
-		own[e.Key] = e
-	}
-	recent := last.kind == kindChanges && last.from == w.record.GetWitnessed()
-	return slices.ContainsFunc(content.GetChanges(), func(c *wire.LedgerChange) bool { return rules.Lacks(own, c, last.to, recent) }), err
+	return behind, nil
 }
 
 func durableValues(entries []kv.Entry) map[string][]byte {

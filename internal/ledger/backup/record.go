@@ -6,11 +6,14 @@ package backup
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"maps"
 	"slices"
 	"sync"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
@@ -38,6 +41,8 @@ const (
 	firmInterval = 5 * time.Minute
 	// requestBytes is how many bytes take about as long to read as one more object does.
 	requestBytes = 16 << 10
+	// marksPerTxn bounds the marks that one announcement drops.
+	marksPerTxn = 16
 	// keptEpochs is for how many further numbers the store remembers that an epoch is closed.
 	keptEpochs = 40
 )
@@ -47,6 +52,7 @@ type recorder struct {
 	kv        kv.KV
 	objects   objects
 	began     int64       // it has seen every change after this revision
+	name      string      // random; its marks' keys begin with it
 	wake      wait.Signal // its turn may have come nearer
 	triedAt   time.Time   // belongs to the goroutine that records
 	compacted int64       // own as of the last compaction; belongs to the goroutine that compacts
@@ -61,15 +67,18 @@ type recorder struct {
 	firm    int64               // as in the record, which lacks it until the next announcement
 	firmAt  time.Time           // when that last grew
 	pending map[string]kv.Entry // changes that are not backed up, which are at most the ledger's keys
+	marks   map[string]int64    // the revision of each mark in the ledger, by key
+	cuts    map[string]*cut     // that wait for their marks, by key
 	since   time.Time           // when the record last changed, or pending ceased to be empty
 	woken   time.Time           // the latter
 }
 
-func newRecorder(data kv.KV, objects objects, current record, revision int64) *recorder {
+func newRecorder(data kv.KV, objects objects, current record, marks map[string]int64, revision int64) *recorder {
 	return &recorder{
 		kv: data, objects: objects, began: revision, wake: wait.NewSignal(),
 		record: current, seen: revision, pending: map[string]kv.Entry{}, since: time.Now(), verified: time.Now(),
 		firm: current.GetFirm(), firmAt: time.Now(),
+		name: rules.UploadPrefix + rand.Text(), marks: maps.Clone(marks), cuts: map[string]*cut{},
 	}
 }
 
@@ -80,6 +89,7 @@ func (r *recorder) note(entries []kv.Entry) {
 	wasIdle, wasAwaited := len(r.pending) == 0, r.awaited
 	for _, e := range entries {
 		r.seen = e.Revision
+		r.followMarksLocked(e)
 		if rules.Durable(e.Key) {
 			r.pending[e.Key] = e
 		}
@@ -151,20 +161,14 @@ func (r *recorder) awaitTurn(ctx context.Context) bool {
 	return false
 }
 
-// storeChanges stores what is not backed up. It returns the record that this follows, and the revision that it has reached.
-func (r *recorder) storeChanges(ctx context.Context) (current record, to int64, err error) {
-	r.mu.Lock()
-	current, to, changes := r.record, r.seen, slices.Collect(maps.Values(r.pending))
-	r.mu.Unlock()
-
-	if current.Witnessed < r.began { // it cannot know which keys were deleted before its watch began
-		var snapshot object
-		snapshot, err = r.storeSnapshot(ctx, current)
-		to = snapshot.to
-	} else {
-		err = r.store(ctx, object{epoch: current.epoch(), kind: kindChanges, to: to, from: current.Witnessed}, changes)
+// prepareChanges returns an object with all that is not backed up.
+func (r *recorder) prepareChanges(ctx context.Context) (upload, error) {
+	c := r.beginCut("-changes")
+	defer r.dropCut(c)
+	if c.follows.Witnessed < r.began { // it cannot know which keys were deleted before its watch began
+		return r.cutSnapshot(ctx, c)
 	}
-	return current, to, err
+	return r.cutChanges(ctx, c)
 }
 
 // hasPassed reports whether the watch has delivered a later record.
@@ -174,38 +178,53 @@ func (r *recorder) hasPassed(earlier record) bool {
 	return r.record.revision > earlier.revision
 }
 
-// announce tells the ledger that the store has all up to a revision.
-func (r *recorder) announce(ctx context.Context, current record, to int64) error {
+// announce tells the ledger that the store has an object, and drops the marks that this makes needless.
+// It depends on the object's mark, since only the heads at listed marks are remembered.
+func (r *recorder) announce(ctx context.Context, u upload) error {
 	r.mu.Lock()
-	next := &wire.BackupRecord{Epoch: current.Epoch, Group: current.Group, Open: true, Witnessed: to, Firm: r.firm}
+	next := &wire.BackupRecord{Epoch: u.epoch.number, Group: u.epoch.group, Open: true, Witnessed: u.to, Firm: r.firm}
+	marks := maps.Clone(r.marks)
 	r.mu.Unlock()
-	written, err := current.replace(ctx, r.kv, next)
+	value, err := proto.Marshal(next)
+	if err != nil {
+		return err
+	}
+	stands := []kv.Condition{u.follows.unchanged(), {Key: u.markKey, Revision: u.to}}
+	txns := []kv.Txn{{If: stands, Then: []kv.Write{{Key: rules.BackupKey, Value: value}}}}
+	for key, revision := range marks {
+		if revision < u.to && len(txns) <= marksPerTxn {
+			unchanged := kv.Condition{Key: key, Revision: revision}
+			txns = append(txns, kv.Txn{If: append(slices.Clone(stands), unchanged), Then: []kv.Write{{Key: key, Delete: true}}})
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	defer cancel()
+	written, err := apply(ctx, r.kv, txns...)
 	if err == nil {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.own = written.revision
+		r.own = written
 	}
 	return err
 }
 
 // store returns nil only if every later epoch is sure to find the object.
-func (r *recorder) store(ctx context.Context, o object, entries []kv.Entry) error {
-	if err := r.objects.put(ctx, o, entries); err != nil {
+func (r *recorder) store(ctx context.Context, u upload) error {
+	if err := r.objects.put(ctx, u.object, u.body); err != nil {
 		return err
 	}
-	return r.objects.checkOpen(ctx, o.epoch)
+	return r.objects.checkOpen(ctx, u.epoch)
 }
 
-func (r *recorder) storeSnapshot(ctx context.Context, current record) (object, error) {
-	entries, revision, err := r.kv.Snapshot(ctx)
+// storeSnapshot is for compacting. Nobody announces that snapshot.
+func (r *recorder) storeSnapshot(ctx context.Context) (object, error) {
+	c := r.beginCut("-snapshot")
+	defer r.dropCut(c)
+	u, err := r.cutSnapshot(ctx, c)
 	if err != nil {
 		return object{}, err
 	}
-	snapshot := object{epoch: current.epoch(), kind: kindSnapshot, to: revision, from: current.Witnessed}
-	for _, e := range entries {
-		snapshot.size += int64(len(e.Key) + len(e.Value)) // about
-	}
-	return snapshot, r.store(ctx, snapshot, entries)
+	return u.object, r.store(ctx, u)
 }
 
 // check returns nil if a listing has both copies of all that leads to the backed-up revision, with the last snapshot and without.
@@ -259,7 +278,7 @@ func (r *recorder) compact(ctx context.Context) error {
 			return err
 		}
 	}
-	stored, err := r.storeSnapshot(ctx, current)
+	stored, err := r.storeSnapshot(ctx)
 	if err == nil { // Nothing is deleted for a snapshot that cannot be read.
 		err = r.objects.verify(ctx, stored)
 	}

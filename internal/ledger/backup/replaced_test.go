@@ -3,6 +3,7 @@ package backup_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -174,6 +175,7 @@ func TestASetThatIsCutFromTheStoreStopsOnceItsSuccessorsCanReachIt(t *testing.T)
 
 func TestASetAnswersUsersForTwoMinutesWithoutTheStore(t *testing.T) {
 	simulate(t, func(s *set) {
+		s.members[0].AllowBackup(s.ctx) // The epoch has its first snapshot before the outage.
 		s.cutStore()
 		cut := time.Now()
 		time.Sleep(time.Minute)
@@ -225,6 +227,38 @@ func TestASetThatWasReplacedWhileItKeptAWorkerShowsNothingStale(t *testing.T) {
 		}
 		if !next.logged.has("--old-stopped") {
 			t.Error("the log does not say how to end the wait")
+		}
+	})
+}
+
+func (s *set) stopsWorkersAt(m *member) bool {
+	return must(m.Renew(s.ctx, &wire.RenewRequest{Lease: &wire.Lease{Id: "w", Name: "w", Slots: 8}, First: true})).StandStill
+}
+
+func TestAReplacedSetStopsItsWorkersBeforeItsSuccessorsServe(t *testing.T) {
+	simulate(t, func(old *set) {
+		old.submit()
+		old.cutStore()
+		old.network.cut.Store(true)
+		next := old.another()
+		next.startAll()
+		time.Sleep(backup.Lease + time.Second)
+		for i, m := range old.members {
+			if !old.stopsWorkersAt(m) || next.serves() {
+				t.Errorf("the old coordinator %d keeps its workers fetching for too long", i)
+			}
+		}
+	})
+}
+
+func TestWorkersFetchOnWhileAnyCoordinatorReachesTheStore(t *testing.T) {
+	simulate(t, func(s *set) {
+		s.submit()
+		s.setStoreFault(storetest.Fault{Err: storetest.ErrInjected}, s.members[1:]...)
+		for range 600 {
+			if time.Sleep(time.Second); slices.ContainsFunc(s.members[:], s.stopsWorkersAt) {
+				t.Fatal("a coordinator stops its workers")
+			}
 		}
 	})
 }

@@ -61,10 +61,10 @@ func (s objects) makeSecondCopy(ctx context.Context, data []object, backedUp int
 
 // join stores changes that follow each other as one object.
 func (s objects) join(ctx context.Context, changes []object) (object, error) {
-	contents := make([][]*wire.LedgerChange, len(changes))
+	contents, marks := make([][]*wire.LedgerChange, len(changes)), make([]uint64, len(changes))
 	err := each(ctx, changes, func(ctx context.Context, i int, o object) error {
 		content, err := s.get(ctx, o)
-		contents[i] = content.GetChanges()
+		contents[i], marks[i] = content.GetChanges(), content.GetMark()
 		return err
 	})
 	if err != nil {
@@ -79,7 +79,7 @@ func (s objects) join(ctx context.Context, changes []object) (object, error) {
 		entries[e.Key] = e
 	}
 	joined := object{epoch: changes[0].epoch, kind: kindChanges, from: changes[0].from, to: changes[len(changes)-1].to}
-	return joined, s.put(ctx, joined, slices.Collect(maps.Values(entries)))
+	return joined, s.put(ctx, joined, body{slices.Collect(maps.Values(entries)), marks[len(marks)-1]})
 }
 
 // load returns the value of each key, as one epoch's objects have it. It turns to the second copy only if that is sure to lack nothing.

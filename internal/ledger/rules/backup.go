@@ -6,14 +6,11 @@ package rules
 // lose their disks. All coordinators read the same note, so they show the same counts.
 
 import (
-	"bytes"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
@@ -29,6 +26,7 @@ type Backup struct {
 	lastChange  int64            // the revision of the latest change that must be backed up
 	since       time.Time        // when the backup last made progress, or got something to do
 	stopping    map[string]int64 // crawls whose finish or pause is not backed up, and its revision
+	uploads     map[string]int64 // the revision of each BackupMark: only those can be the next that is backed up
 	changeNotes changeNotes
 
 	// What it needs.
@@ -38,6 +36,7 @@ type Backup struct {
 func (s *Backup) init(all *State) {
 	*s = Backup{
 		stopping:    map[string]int64{},
+		uploads:     map[string]int64{},
 		changeNotes: changeNotes{},
 
 		keys: all.keys,
@@ -47,6 +46,7 @@ func (s *Backup) init(all *State) {
 // The keys that Backup owns, or what they begin with, and their values.
 const (
 	BackupKey      = "witness/"     // wire.BackupRecord; package backup writes it
+	UploadPrefix   = "upload/"      // + a random name: wire.BackupMark; likewise
 	keyUnconfirmed = "unconfirmed/" // + tenant, a zero byte, and a key that a user has changed: Shown, as JSON
 )
 
@@ -61,17 +61,21 @@ var backupKinds = []kind{
 		},
 	},
 	{
+		prefix: UploadPrefix, local: true, value: message[wire.BackupMark],
+		apply: func(s *State, c *change) {
+			if delete(s.Backup.uploads, c.name); c.Version > 0 {
+				s.Backup.uploads[c.name] = c.Revision
+			}
+		},
+	},
+	{
 		prefix: keyUnconfirmed, local: true,
 		apply: func(s *State, c *change) { s.Backup.changeNotes.apply(c) },
 	},
 }
 
-const (
-	// maxPastHeads bounds the memory of a crawl that commits while the backup is stuck.
-	maxPastHeads = 32
-	// revisionsPerEpoch would last for thirty years at a thousand writes a second.
-	revisionsPerEpoch = 1 << 40
-)
+// revisionsPerEpoch would last for thirty years at a thousand writes a second.
+const revisionsPerEpoch = 1 << 40
 
 // errNotBackedUp happens on a coordinator that was restarted while the store is away.
 var errNotBackedUp = fmt.Errorf("%w: the crawl's progress has yet to reach the store", kv.ErrUnavailable)
@@ -116,15 +120,32 @@ type pastHead struct {
 	last        *wire.Head // whose holder is shown: itself, or the latest that has no commits either
 }
 
-// rememberHead keeps a crawl's heads since the backed-up one. If they are too many it
-// keeps that one and the latest, since the backup will next take the ledger as it is then.
-func (c *crawlState) rememberHead(head *wire.Head, revision, backedUp int64) {
+// headAt returns the index of a crawl's head at a revision, or -1 if that is not remembered.
+func (c *crawlState) headAt(revision int64) int {
+	return slices.IndexFunc(c.heads, func(h pastHead) bool { return h.from <= revision && revision < h.until })
+}
+
+// needsHead reports whether users may yet be shown something by a crawl's past head. That is so for the backed-up one,
+// for those that are being uploaded, and for the one with which the crawl stopped.
+func (s *Backup) needsHead(c *crawlState, i int) bool {
+	for _, upload := range s.uploads {
+		if !s.Has(upload) && c.headAt(upload) == i {
+			return true
+		}
+	}
+	stopped := s.stopping[c.id]
+	return c.headAt(s.revision()) == i || !s.Has(stopped) && c.headAt(stopped) == i
+}
+
+// rememberHead adds a crawl's latest head, and forgets those that are not needed.
+func (s *Backup) rememberHead(c *crawlState, head *wire.Head, revision int64) {
 	if len(c.heads) > 0 {
 		c.heads[len(c.heads)-1].until = revision
 	}
-	c.heads = slices.DeleteFunc(c.heads, func(h pastHead) bool { return h.until <= backedUp })
-	if len(c.heads) == maxPastHeads {
-		c.heads = slices.Delete(c.heads, 1, 2)
+	for i := range slices.Backward(c.heads) {
+		if !s.needsHead(c, i) {
+			c.heads = slices.Delete(c.heads, i, i+1)
+		}
 	}
 	c.heads = append(c.heads, pastHead{Head: head, from: revision, until: math.MaxInt64, last: head})
 	if head.GetPosition().GetSequence() == 0 { // Counts of zero cannot fall, so they need no backup.
@@ -192,40 +213,6 @@ func (s *Backup) globalRevision(revision int64) int64 {
 
 // fromEarlierEpoch takes a number from globalRevision.
 func (s *Backup) fromEarlierEpoch(global int64) bool { return global < s.globalRevision(0) }
-
-// Lacks reports whether a ledger's entries, by key, cannot have followed from a revision at which a key was as the change
-// says. In doubt it says no. If the change is recent, the ledger has not heard that it was backed up, and so has not retired its crawl.
-func Lacks(entries map[string]kv.Entry, change *wire.LedgerChange, revision int64, recent bool) bool {
-	kind := kindOf(change.Key)
-	e, exists := entries[change.Key]
-	switch {
-	case !exists:
-		_, deleted := entries[keyDeleted+change.Key[len(kind):]]
-		return !change.Deleted && (kind == keyTenant || kind == keyWebhooks || kind == keyCrawl && recent && !deleted)
-	case !change.Deleted && bytes.Equal(e.Value, change.Value):
-		return false
-	case e.Revision <= revision:
-		return true
-	}
-	// It has been written since. Some things in it only grow.
-	value := kinds[kind].value
-	if value == nil {
-		return false
-	}
-	own, stored := value(), value()
-	if proto.Unmarshal(e.Value, own) != nil || proto.Unmarshal(change.Value, stored) != nil {
-		return false
-	}
-	switch stored := stored.(type) {
-	case *wire.Head:
-		own := own.(*wire.Head)
-		return own.Token < stored.Token || own.SealedBytes < stored.SealedBytes ||
-			own.Position.GetSequence() < stored.Position.GetSequence() || own.Position.GetSaved() < stored.Position.GetSaved()
-	case *wire.CrawlRecord:
-		return own.(*wire.CrawlRecord).Version <= stored.Version
-	}
-	return false
-}
 
 // setStop says at which revision a crawl finished or paused. Zero means that the store has that.
 func (s *Backup) setStop(id string, revision int64) {

@@ -315,7 +315,7 @@ func (s *Crawls) applyHead(c *change) {
 	}
 	entry, head := s.partitionEntry(c.name), as[wire.Head](c)
 	s.noteHead(c.now, entry, head)
-	entry.rememberHead(head, c.Revision, s.backup.revision())
+	s.backup.rememberHead(entry, head, c.Revision)
 	s.storage.noteTrail(c.name, entry.head, head)
 	s.setHead(entry, head)
 }

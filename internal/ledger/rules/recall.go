@@ -63,10 +63,9 @@ func (s *Crawls) Learn(known *wire.Recollections) {
 		}
 		learnt := []pastHead{{Head: r.Head, last: r.Last, from: known.Witnessed, until: known.Witnessed + 1}}
 		if s.backup.setStop(c.id, r.Stopped); r.Stopped != 0 { // Its own is only when the record was last written.
-			learnt = append(learnt, pastHead{Head: r.AtStop, last: r.AtStop, from: r.Stopped, until: r.Stopped})
+			learnt = append(learnt, pastHead{Head: r.AtStop, last: r.AtStop, from: r.Stopped, until: r.Stopped + 1})
 		}
 		c.heads = slices.Concat(learnt, c.heads)
-		c.heads = slices.Delete(c.heads, len(learnt), len(learnt)+max(0, len(c.heads)-maxPastHeads))
 		s.queue.wake()
 	}
 }

@@ -54,8 +54,7 @@ func (s *Crawls) hiddenStops() map[string]int {
 
 // backedUpHead returns nil if this State never saw the backed-up head, or has dropped it.
 func (s *Crawls) backedUpHead(c *crawlState) *pastHead {
-	backedUp := s.backup.revision()
-	i := slices.IndexFunc(c.heads, func(h pastHead) bool { return h.from <= backedUp && backedUp < h.until })
+	i := c.headAt(s.backup.revision())
 	if i < 0 {
 		return nil
 	}

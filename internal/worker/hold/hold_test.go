@@ -202,6 +202,26 @@ func TestLateRenewalDoesNotStopTheCrawlsNextHolder(t *testing.T) {
 	})
 }
 
+func TestAnAssignmentThatArrivesAfterAConfirmedChangeBeginsNoRequest(t *testing.T) {
+	withCrawls(t, func(t *testing.T, c *Crawls, _ *storetest.Store) {
+		if err := c.AwaitVersion(t.Context(), "c", 2); err != nil {
+			t.Fatal(err)
+		}
+		for version := range int64(2) {
+			a := assignment("c", 1)
+			if a.Version += version; version == 0 {
+				c.Assign(session.Update{New: []*wire.Assignment{a}})
+			} else {
+				c.Assign(session.Update{Changed: []*wire.Assignment{a}})
+			}
+			time.Sleep(time.Second)
+			if may := c.holdersOf("c")[0].mayRequest(); may != (a.Version == 2) {
+				t.Errorf("under version %d it may begin requests: %v", a.Version, may)
+			}
+		}
+	})
+}
+
 func TestBorrowerThatCannotStoreALargePageGivesTheLoanUp(t *testing.T) {
 	withCrawls(t, func(t *testing.T, c *Crawls, objects *storetest.Store) {
 		objects.SetHook(func(storetest.Call) storetest.Fault { return storetest.Fault{Err: storetest.ErrInjected} })

@@ -58,7 +58,11 @@ func (r *renewal) leeway() Leeway {
 	if failpoint.On("endless-lease") {
 		ttl += time.Hour
 	}
-	return Leeway{Begin: r.sent.Add(timing.BeginFor), Open: r.sent.Add(ttl - timing.ClockMargin)}
+	leeway := Leeway{Begin: r.sent.Add(timing.BeginFor), Open: r.sent.Add(ttl - timing.ClockMargin)}
+	if r.reply.StandStill {
+		leeway.Begin = r.sent
+	}
+	return leeway
 }
 
 // RenewNow brings the next renewal forward.
@@ -195,6 +199,9 @@ func (s *Session) extend(r renewal, held Assignments) {
 	}
 	if s.leader.learn(r.reply.LeaderAddress, r.reply.LeaderEpoch) {
 		s.gate.news.Raise()
+	}
+	if r.reply.StandStill && !earlier.reply.StandStill {
+		s.log.Warn("the coordinators have not reached the store for two minutes, so this worker begins no request until they do")
 	}
 	lapsed, stopped := s.permit.renew(r.leeway())
 	if lapsed || stopped {
