@@ -37,10 +37,8 @@ var (
 type Request struct {
 	Tenant string
 	Token  *wire.TokenRecord // nil for the operator's own
-	// Key, unless it is empty, is noted by the call's first transaction. Whatever has the same key then changes nothing.
+	// Key, unless it is empty, is noted by the call's first transaction outside Prepare. Whatever has the same key then changes nothing.
 	Key string
-	// OnlyIfRefused is for a change that notes a key of its own. Key is then noted only by NoteRefusal.
-	OnlyIfRefused bool
 	// HungUp, unless it is nil, reports whether the client has gone. It may have made a newer change since.
 	HungUp func() bool
 	// Deed, unless it is nil, becomes a row of the audit trail with the call's change. See rules.NewDeed.
@@ -58,12 +56,15 @@ type Call struct {
 
 	mu       sync.Mutex
 	terms    []func(*rules.State, *rules.Tx) error
-	group    uint64 // the raft group in which it was last decided, or zero
-	restsOn  int64  // the revision that has all its changes, if it has only repeated earlier ones
+	group    uint64 // the raft group that it belongs to, from Begin or else from its first decision
+	restsOn  int64  // a revision that has its change; zero if it has neither made nor found one, and unsettled during a transaction
 	repeated bool   // another call has used its Key
 	owner    string // see OnCrawlOf
 	prepares int    // see Prepare
 }
+
+// unsettled is the revision of a change that is on its way, or whose outcome is not known.
+const unsettled = math.MaxInt64
 
 // OwnWork takes the place of a Call for what the cluster changes by itself. It is nil.
 var OwnWork *Call
@@ -80,20 +81,61 @@ func Tidying() *Call { return NewCall(Request{}) }
 // because a nil Call is OwnWork, which no token or key is checked for.
 func ReadOnly() *Call { return &Call{asked: Request{readsOnly: true}} }
 
-// WithoutKey returns a call for a step before the transaction that is to note this call's key.
-func (c *Call) WithoutKey() *Call {
+// Begin ties a call to the present raft group, since what it reads from now on holds only there.
+// It then looks up the call's key, and fails as the first try did if that was refused.
+func (l *Ledger) Begin(ctx context.Context, c *Call) error {
+	if !l.mirror.IsAttached() {
+		if err := l.Sync(ctx, Latest); err != nil {
+			return err
+		}
+	}
+	latest, _ := View2(l, (*rules.Backup).LastChange)
+	first := l.recall(c, c.request)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.group, c.repeated = latest.Group, first != ""
+	return refusalOf(first)
+}
+
+// recall returns the id of what an earlier try has made under a key, or "", as this coordinator has it now.
+// The call then rests on that change alone. Each lookup of a key outside a transaction comes here.
+func (l *Ledger) recall(c *Call, digest string) string {
+	made, revision := Ask2(l, (*rules.Requests).Earlier, digest)
+	if made != "" {
+		c.restOn(revision)
+	}
+	return made
+}
+
+func (c *Call) restOn(revision int64) {
+	if c != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.restsOn = revision
+	}
+}
+
+// IsRepeat reports whether another call has used this one's Key. Its transactions then change nothing, and it needs only an answer.
+func (c *Call) IsRepeat() bool {
 	if c == nil {
-		return nil
+		return false
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	step := NewCall(Request{Tenant: c.asked.Tenant, Token: c.asked.Token, HungUp: c.asked.HungUp, readsOnly: c.asked.readsOnly})
-	step.deed, step.prepares = c.deed, c.prepares
-	return step
+	return c.repeated
+}
+
+// InSteps is for a change of several transactions, of which the last notes a key. However many tries it takes, they leave one row in the audit trail.
+func (c *Call) InSteps(key string) {
+	if c != nil && c.deed != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.deed.Steps = requestDigest("steps/"+c.asked.Tenant, key)
+	}
 }
 
 // Prepare says that until done is called, the call's transactions are not its change: they make ready for that, as by storing its seeds,
-// or finish it. They leave no row in the audit trail. The change may yet be refused, or a repeat of the call may make it.
+// or finish it. They neither note its key nor leave a row in the audit trail. The change may yet be refused, or a repeat of the call may make it.
 func (c *Call) Prepare() (done func()) {
 	add := func(n int) {
 		if c != nil {
@@ -124,9 +166,11 @@ func (c *Call) OnCrawlOf(tenant string) {
 	}
 }
 
-// Require checks a term now, and again in each later transaction of a call.
+// Require checks a term now, and again in each later transaction of a call. A repeat has met its terms already.
 func (l *Ledger) Require(ctx context.Context, consistency Consistency, c *Call, term func(*rules.State, *rules.Tx) error) error {
-	if c != nil {
+	if c.IsRepeat() {
+		return nil
+	} else if c != nil {
 		c.mu.Lock()
 		c.terms = append(c.terms, term)
 		c.mu.Unlock()
@@ -153,7 +197,7 @@ func refusalOf(id string) error {
 // might succeed. It reports whether an earlier try with that key has made the change.
 func (l *Ledger) NoteRefusal(ctx context.Context, c *Call, conflict bool) (changed bool, _ error) {
 	c.mu.Lock()
-	if c.asked.OnlyIfRefused, c.terms, c.restsOn = false, nil, 0; conflict {
+	if c.terms = nil; conflict {
 		c.id += inConflict
 	} else {
 		c.id += notFound
@@ -168,12 +212,7 @@ func (l *Ledger) NoteRefusal(ctx context.Context, c *Call, conflict bool) (chang
 
 // RestOnCrawl says that a call has found its change made to a crawl, so that Confirm waits for nothing newer.
 func (l *Ledger) RestOnCrawl(c *Call, id string) {
-	if c != nil {
-		changed := Ask(l, (*rules.Backup).LastChangeOf, id)
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.group, c.restsOn = cmp.Or(c.group, changed.Group), changed.Revision
-	}
+	c.restOn(max(Ask(l, (*rules.Backup).LastChangeOf, id).Revision, 1)) // A crawl leaves the ledger only once the store has its end.
 }
 
 // decideFor makes a decision on the terms of a call, unless that is OwnWork.
@@ -194,60 +233,74 @@ func decideFor(ctx context.Context, c *Call, s *rules.State, t *rules.Tx, decide
 		return err
 	}
 	last, _ := s.Backup.LastChange()
-	c.group = last.Group
-	for _, term := range c.terms {
-		if err := term(s, t); err != nil {
-			return err
+	if c.group = cmp.Or(c.group, last.Group); c.group != last.Group { // Its earlier steps may have been lost.
+		return ErrBootstrapped
+	}
+	first := s.Requests.MadeBy(c.request)
+	if first == "" {
+		for _, term := range c.terms {
+			if err := term(s, t); err != nil {
+				return err
+			}
 		}
 	}
-	id := c.id
-	if c.asked.OnlyIfRefused {
-		id = ""
+	owner := cmp.Or(c.owner, c.asked.Tenant)
+	change := func(deed *rules.Deed) error {
+		return s.AsUsersChange(t, owner, func() error { return s.Audited(t, deed, owner, decide) })
 	}
-	owner, deed := cmp.Or(c.owner, c.asked.Tenant), c.deed
-	if c.prepares > 0 {
-		deed = nil
-	}
-	revision := t.Repeats(func() {
-		c.repeated, err = s.Requests.Once(t, c.request, c.asked.Tenant, id, func() error {
-			return s.AsUsersChange(t, owner, func() error { return s.Audited(t, deed, owner, decide) })
-		})
+	found := t.Repeats(func() {
+		if c.prepares > 0 && refusalOf(first) == nil {
+			err = change(nil)
+		} else {
+			c.repeated, err = s.Requests.Once(t, c.request, c.asked.Tenant, c.id, func() error { return change(c.deed) })
+		}
 	})
-	if revision == 0 {
-		revision = math.MaxInt64
-	}
-	c.restsOn = max(c.restsOn, revision)
-	return cmp.Or(refusalOf(s.Requests.MadeBy(c.request)), err)
+	c.restsOn = cmp.Or(found, unsettled)
+	return cmp.Or(refusalOf(first), err)
 }
 
-// outcome is what the call's transactions have found so far. It takes nil.
-func (c *Call) outcome() (decided rules.Mark, repeated bool) {
+// settle follows a call's transaction that has been decided. This coordinator knows its revision by then.
+func (l *Ledger) settle(c *Call) {
 	if c == nil {
-		return rules.Mark{}, false
+		return
+	}
+	latest, _ := View2(l, (*rules.Backup).LastChange)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.restsOn == unsettled {
+		c.restsOn = max(latest.Revision, 1)
+	}
+}
+
+// basis returns the change that the store must have for a call to be confirmed. That is all that this coordinator knows,
+// unless the call has made or found a change of its own. It fails if the coordinators have bootstrapped during the call.
+func (l *Ledger) basis(c *Call) (rules.Mark, error) {
+	change, _ := View2(l, (*rules.Backup).LastChange)
+	if c == nil {
+		return change, nil
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return rules.Mark{Group: c.group, Revision: c.restsOn}, c.repeated
+	if c.group != 0 && c.group != change.Group {
+		return change, ErrBootstrapped
+	}
+	change.Revision = min(change.Revision, cmp.Or(c.restsOn, unsettled))
+	return change, nil
 }
 
-// CheckSameGroup fails if the coordinators have bootstrapped since a call was decided.
+// CheckSameGroup fails if the coordinators have bootstrapped during a call.
 func (l *Ledger) CheckSameGroup(call *Call) error {
-	latest, _ := View2(l, (*rules.Backup).LastChange)
-	if decided, _ := call.outcome(); decided.Group != 0 && decided.Group != latest.Group {
-		return ErrBootstrapped
-	}
-	return nil
+	_, err := l.basis(call)
+	return err
 }
 
-// Confirm returns nil once the store has all that this coordinator knows. A repeated call waits only for
-// what its first try has changed, or a store that is always some seconds behind would never confirm it.
+// Confirm returns nil once the store has a call's change, or for OwnWork all that this coordinator knows. A repeated call
+// waits only for what its first try has changed, or a store that is always some seconds behind would never confirm it.
+// Whatever else its answer shows needs a PendingRead.
 func (l *Ledger) Confirm(ctx context.Context, call *Call) error {
-	change, _ := View2(l, (*rules.Backup).LastChange)
-	if err := l.CheckSameGroup(call); err != nil {
+	change, err := l.basis(call)
+	if err != nil {
 		return err
-	}
-	if decided, _ := call.outcome(); decided.Revision != 0 {
-		change.Revision = min(change.Revision, decided.Revision)
 	}
 	return l.awaitConfirmed(ctx, change, time.Now())
 }

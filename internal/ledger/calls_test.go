@@ -87,7 +87,7 @@ func TestARunThatAWrongClockHasPutFarAheadIsBroughtBack(t *testing.T) {
 
 func TestAReadOnlyCallChangesNothing(t *testing.T) {
 	withLoneLedger(t, func(t *testing.T, ctx context.Context, l *ledger.Ledger, spec crawl.Spec) {
-		for _, call := range []*ledger.Call{ledger.ReadOnly(), ledger.ReadOnly().WithoutKey()} {
+		for _, call := range []*ledger.Call{ledger.ReadOnly()} {
 			if l.Update(ctx, call, func(s *rules.State, tx *rules.Tx) error {
 				s.Accounts.SetReleased(tx, "crawl", true)
 				return nil

@@ -18,6 +18,7 @@ func (l *Ledger) CreateTenant(ctx context.Context, name string, limits *wire.Ten
 func (l *Ledger) CreateTenantOnce(ctx context.Context, call *Call, name string, limits *wire.TenantLimits, key string) (string, error) {
 	token := l.keyedToken("tenant's token", key)
 	return token, l.Update(ctx, call, func(s *rules.State, t *rules.Tx) error {
+		s.Requests.Adopt(t, requestDigest("tenant/", key), rules.OperatorTenant, newID()) // so that a repeat rests on the first try
 		return s.Accounts.CreateTenant(t, name, hashToken(token), limits)
 	})
 }

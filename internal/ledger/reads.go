@@ -43,3 +43,13 @@ func (r PendingRead) Confirm(ctx context.Context, beforeWaiting func()) error {
 	beforeWaiting()
 	return r.ledger.awaitConfirmed(ctx, change, r.began)
 }
+
+// ConfirmShown is PendingRead.Confirm for the answer to a call, which has been put together by now. Its wait counts from began.
+func (l *Ledger) ConfirmShown(ctx context.Context, call *Call, shown rules.Shown, began time.Time) error {
+	read := BeginRead(l, shown)
+	if err := l.CheckSameGroup(call); err != nil {
+		return err
+	}
+	read.began = began
+	return read.Confirm(ctx, func() {})
+}

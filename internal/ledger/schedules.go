@@ -36,8 +36,13 @@ func (l *Ledger) CreateSchedule(ctx context.Context, call *Call, tenant string, 
 }
 
 // ScheduleOfKey is CrawlOfKey for CreateSchedule.
-func (l *Ledger) ScheduleOfKey(tenant, key string) string {
-	return l.CrawlOfKey("schedule/"+tenant, key)
+func (l *Ledger) ScheduleOfKey(call *Call, tenant, key string) string {
+	return l.CrawlOfKey(call, "schedule/"+tenant, key)
+}
+
+// RunOfKey is CrawlOfKey for RunSchedule.
+func (l *Ledger) RunOfKey(call *Call, schedule, key string) string {
+	return l.CrawlOfKey(call, "schedule-run/"+schedule, key)
 }
 
 // RunSchedule is rules.Admission.RunNow, and returns the id of the run. It takes the name of the token that asks.
@@ -54,11 +59,6 @@ func (l *Ledger) RunSchedule(ctx context.Context, call *Call, tenant, id, by, ke
 }
 
 func scheduleChange(id, key string) string { return requestDigest("schedule-change/"+id, key) }
-
-// HasScheduleChange reports whether a change with an idempotency key has been made.
-func (l *Ledger) HasScheduleChange(id, key string) bool {
-	return View(l, func(s *rules.State) bool { return s.Requests.MadeBy(scheduleChange(id, key)) != "" })
-}
 
 // EditSchedule is rules.Schedules.Edit. It may call edit more than once, with the spec's secrets decrypted.
 func (l *Ledger) EditSchedule(ctx context.Context, call *Call, id, key string, edit rules.ScheduleEdit) (Schedule, error) {

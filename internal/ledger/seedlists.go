@@ -27,12 +27,10 @@ func (lists SeedLists) Check(id, tenant string, size int64) error {
 	})
 }
 
-// OfKey returns the list that was made with an idempotency key, or nil if there is none that crawls can name.
-func (lists SeedLists) OfKey(tenant, key string) (id string, _ *wire.SeedListRecord) {
-	return View2(lists.ledger, func(s *rules.State) (string, *wire.SeedListRecord) {
-		id := s.Requests.MadeBy(requestDigest("list/"+tenant, key))
-		return id, s.SeedLists.List(tenant)[id]
-	})
+// OfKey returns the list that was made with an idempotency key, if any. Its record is nil once crawls cannot name it.
+func (lists SeedLists) OfKey(call *Call, tenant, key string) (id string, _ *wire.SeedListRecord) {
+	id = lists.ledger.recall(call, requestDigest("list/"+tenant, key))
+	return id, Ask(lists.ledger, (*rules.SeedLists).List, tenant)[id]
 }
 
 // First returns the list that was made first with an idempotency key. If that is another than this one, it closes this one.

@@ -85,8 +85,8 @@ func siteRequest(collection *wire.CollectionRecord, key string) string {
 }
 
 // SitesOfKey returns the Made of the edit that has used a key, or "".
-func SitesOfKey(l *Ledger, collection *wire.CollectionRecord, key string) string {
-	return Ask(l, (*rules.Requests).MadeBy, siteRequest(collection, key))
+func SitesOfKey(l *Ledger, call *Call, collection *wire.CollectionRecord, key string) string {
+	return l.recall(call, siteRequest(collection, key))
 }
 
 // EditSites is rules.Sites.Change, unless the edit's key has been used.

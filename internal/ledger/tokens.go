@@ -87,7 +87,7 @@ func (l *Ledger) CreateToken(ctx context.Context, call *Call, token, maker *wire
 func (l *Ledger) RotateToken(ctx context.Context, call *Call, name string) (string, error) {
 	token := newToken()
 	err := l.Update(ctx, call, func(s *rules.State, t *rules.Tx) error { return s.Accounts.SetToken(t, name, hashToken(token)) })
-	if _, repeated := call.outcome(); err == nil && repeated {
+	if err == nil && call.IsRepeat() {
 		return "", fmt.Errorf("%w: an earlier try has replaced the token, which is shown only once; replace it again, with a new Idempotency-Key", ErrConflict)
 	}
 	return token, err

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -35,21 +36,29 @@ type outage struct {
 	tasks   *sync.WaitGroup
 	objects *storetest.Store
 	kv      *ledgertest.Cluster
+	client  *ledgertest.Client
 	ledger  *ledger.Ledger
 	api     http.Handler
 	tokens  map[string]string
 }
 
 func simulateOutage(t *testing.T, test func(*outage)) {
+	simulateWithoutWorker(t, func(o *outage) {
+		if _, err := o.ledger.Renew(o.ctx, &wire.RenewRequest{Lease: &wire.Lease{Id: "w", Name: "w", Slots: 64}, First: true}); err != nil {
+			o.Fatal(err)
+		}
+		test(o)
+	})
+}
+
+// simulateWithoutWorker is for changes that would wait until the workers have heard of them.
+func simulateWithoutWorker(t *testing.T, test func(*outage)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		o := &outage{T: t, ctx: ctx, tasks: new(sync.WaitGroup), objects: storetest.New(), kv: ledgertest.NewCluster(), tokens: map[string]string{"operator": "secret"}}
 		defer o.tasks.Wait()
 		defer cancel()
 		o.start()
-		if _, err := o.ledger.Renew(ctx, &wire.RenewRequest{Lease: &wire.Lease{Id: "w", Name: "w", Slots: 64}, First: true}); err != nil {
-			t.Fatal(err)
-		}
 		for _, name := range []string{"library", "museum"} {
 			o.tokens[name] = o.want(201, "operator", "POST /v1/tenants", `{"name": "`+name+`"}`)["token"].(string)
 		}
@@ -61,8 +70,9 @@ func simulateOutage(t *testing.T, test func(*outage)) {
 func (o *outage) start() {
 	cache, log := catalog.NewCache(1<<20), slog.New(slog.DiscardHandler)
 	l := ledger.New(ledger.Config{MaxRunning: 100, Retirements: cache, Cipher: ledger.Cipher{Secret: "secret"}, Log: log})
+	o.client = o.kv.Client(1)
 	data := backup.New(backup.Config{
-		KV: o.kv.Client(1), Store: o.objects, Log: log, CheckStore: func(context.Context) error { return nil }, Coordinators: []string{"other"},
+		KV: o.client, Store: o.objects, Log: log, CheckStore: func(context.Context) error { return nil }, Coordinators: []string{"other"},
 		AskLease: func(context.Context, string, uint64) time.Duration { return time.Minute },
 	})
 	o.tasks.Go(func() { _ = l.Run(o.ctx, data) })
@@ -106,7 +116,7 @@ func (o *outage) unconfirmed(who, line, body string) string {
 
 const someCrawl = `{"seeds": ["http://a.test/"]}`
 
-func TestAReadWaitsForTheChangesThatItShowsAndForNoOthers(t *testing.T) {
+func TestAReadWaitsForItsTenantsChangesAndForNoOthers(t *testing.T) {
 	for _, c := range []struct{ who, change, body, read, shows string }{
 		{"library", "POST /v1/crawls", `{"name": "new", "seeds": ["http://a.test/"]}`, "/v1/crawls", `"name":"new"`},
 		{"library", "POST /v1/crawls/CRAWL/suspend", "", "/v1/crawls/CRAWL", `"suspended"`},
@@ -145,9 +155,15 @@ func TestAReadWaitsForTheChangesThatItShowsAndForNoOthers(t *testing.T) {
 				if result := o.unconfirmed("library", "GET "+spell(c.read), ""); !strings.Contains(result, c.shows) {
 					t.Errorf("after %s, %s has the result %s", c.change, c.read, result)
 				}
+				o.unconfirmed("library", "GET /v1/seed-lists", "")
+				altersAccess := regexp.MustCompile("release|blocks|tokens").MatchString(c.change)
+				if altersAccess {
+					o.unconfirmed("library", "GET /v1/crawls/"+other, "")
+				}
 				began := time.Now()
-				o.want(200, "library", "GET /v1/crawls/"+other, "")
-				o.want(200, "library", "GET /v1/seed-lists", "")
+				if !altersAccess {
+					o.want(200, "library", "GET /v1/crawls/"+other, "")
+				}
 				o.want(200, "operator", "GET /v1/cluster", "")
 				for _, list := range []string{"crawls", "collections", "schedules", "blocks", "tokens", "me"} {
 					o.want(200, "museum", "GET /v1/"+list, "")
@@ -305,10 +321,10 @@ func TestALaterChangeOfATenantDoesNotHideThatOfItsLimits(t *testing.T) {
 	simulateOutage(t, func(o *outage) {
 		status := "GET /v1/crawls/" + o.want(201, "library", "POST /v1/crawls", someCrawl)["id"].(string)
 		o.setStore(storetest.ErrInjected)
-		o.unconfirmed("operator", "POST /v1/tenants/library/token", "")
+		o.unconfirmed("operator", "PATCH /v1/tenants/library", `{}`)
 		o.want(200, "operator", status, "")
 		o.unconfirmed("operator", "PATCH /v1/tenants/library", `{"min_delay_ms": 5000}`)
-		o.unconfirmed("operator", "POST /v1/tenants/library/token", "")
+		o.unconfirmed("operator", "PATCH /v1/tenants/library", `{}`)
 		o.unconfirmed("operator", status, "")
 	})
 }

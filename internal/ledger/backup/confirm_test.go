@@ -1,10 +1,12 @@
 package backup_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // A call can wait for seconds between its change and its answer, as a suspension does for the holder. That is time enough to bootstrap.
@@ -32,11 +34,41 @@ func TestAChangeThatABootstrapHasLostIsNotConfirmed(t *testing.T) {
 				if s.members[0].Confirm(s.ctx, call) == nil {
 					t.Error("it is confirmed")
 				}
+				call = ledger.NewCall(ledger.Request{})
 				change(call, s, h)
 				if err := s.members[0].Confirm(s.ctx, call); err != nil {
 					t.Errorf("when it is made again: %v", err)
 				}
 			})
+		})
+	}
+}
+
+// A table of sites takes hundreds of transactions. Its coordinator may freeze among them, and thaw in a group that lacks the first.
+func TestACallDoesNotGoOnAfterABootstrap(t *testing.T) {
+	for _, stepsBefore := range []int{0, 1} { // Without any, it has only read the ledger.
+		simulate(t, func(s *set) {
+			l, call := s.members[0], ledger.NewCall(ledger.Request{})
+			step := func(name string) error {
+				_, err := l.CreateCollection(s.ctx, call, &wire.CollectionRecord{Tenant: "tenant", Name: name}, "")
+				return err
+			}
+			s.submit()
+			s.cutStore()
+			behind := s.kv.Disk()
+			must(call, l.Begin(s.ctx, call))
+			for range stepsBefore {
+				must(call, step("lost"))
+			}
+			s.kv.Bootstrap(behind)
+			s.mendStore()
+			s.awaitService()
+			if err := step("late"); !errors.Is(err, ledger.ErrBootstrapped) {
+				t.Errorf("after %d steps and a bootstrap, the next got %v", stepsBefore, err)
+			}
+			if err := l.Confirm(s.ctx, call); !errors.Is(err, ledger.ErrBootstrapped) {
+				t.Errorf("after %d steps and a bootstrap, confirming got %v", stepsBefore, err)
+			}
 		})
 	}
 }

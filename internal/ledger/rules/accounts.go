@@ -60,9 +60,9 @@ var accountKinds = []kind{
 			if record := written(w, new(wire.TenantRecord)); record.Deleted != 0 {
 				return shownOf(w.name, Subject{})
 			} else if proto.Equal(record.Limits, s.Accounts.tenants[w.name].GetLimits()) {
-				return shownOf(w.name, Subject{TopicTenants, w.name})
+				return shownOf(w.name, Subject{topicTenants, w.name})
 			}
-			return shownOf(w.name, Subject{TopicTenants, w.name}, Subject{TopicCrawls, ""}) // Crawls are shown within those limits.
+			return shownOf(w.name, Subject{topicTenants, w.name}, Subject{TopicCrawls, ""}) // Crawls are shown within those limits.
 		},
 	},
 	{
@@ -71,14 +71,16 @@ var accountKinds = []kind{
 	},
 	{
 		prefix: keyTokensChanged, local: true,
-		alters: func(s *State, w write) Shown { return shownOf(w.name, Subject{TopicTokens, ""}) },
+		alters: func(s *State, w write) Shown {
+			return shownOf(w.name, Subject{TopicTokens, ""}, Subject{TopicAccess, ""})
+		},
 	},
 	{
 		prefix: keyBlock, awaited: true, value: message[wire.Block],
 		apply: func(s *State, c *change) { s.Accounts.setBlock(c.name, as[wire.Block](c)) },
 		alters: func(s *State, w write) Shown {
 			tenant, id, _ := strings.Cut(w.name, "/")
-			return shownOf(tenant, Subject{TopicBlocks, id}, Subject{TopicPublic, ""})
+			return shownOf(tenant, Subject{topicBlocks, id}, Subject{TopicPublic, ""}, Subject{TopicAccess, ""})
 		},
 	},
 	{
@@ -87,7 +89,7 @@ var accountKinds = []kind{
 			if w.Delete && !s.Accounts.IsReleased(w.name) {
 				return Shown{}
 			}
-			return shownOf(w.owner, Subject{TopicCrawls, w.name}, Subject{TopicPublic, ""})
+			return shownOf(w.owner, Subject{TopicCrawls, w.name}, Subject{TopicPublic, ""}, Subject{TopicAccess, ""})
 		},
 	},
 }

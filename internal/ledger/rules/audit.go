@@ -61,6 +61,9 @@ func (s *Audit) setRow(id string, row *wire.AuditRow) {
 type Deed struct {
 	once sync.Once
 	row  *wire.AuditRow
+	// Steps, unless it is empty, is the digest of a key that the row's transaction notes. It is for a call of several
+	// steps, whose own key only the last one notes. A repeat that finishes such a call then leaves no second row.
+	Steps string
 }
 
 // NewDeed takes a row that says who has made which call. The ledger adds its id, time, tenant and subject. It returns nil for nil.
@@ -80,6 +83,12 @@ func (s *State) Audited(t *Tx, deed *Deed, owner string, decide func() error) er
 	first := len(t.txn.Then)
 	if err := decide(); err != nil || deed == nil || len(t.txn.Then) == first || t.repeats != 0 {
 		return err
+	}
+	if deed.Steps != "" {
+		if t.depend(keyRequest + deed.Steps); s.Requests.MadeBy(deed.Steps) != "" {
+			return nil
+		}
+		s.Requests.noteRequest(t, deed.Steps, owner, CrawlIDPrefix(t.env.Now))
 	}
 	deed.once.Do(func() {
 		row, at := deed.row, t.env.Now.Add(-t.env.ClockLead)

@@ -49,12 +49,12 @@ var ErrCallerEnded = errors.New("the token is no longer valid")
 const keyReserve = 16 << 20
 
 // Once makes a decision under a new id, unless one has been made with the same idempotency key.
-// It reports whether that had another id. Without an id it leaves the key unused.
+// It reports whether that had another id.
 func (s *Requests) Once(t *Tx, digest, tenant, id string, decide func() error) (repeated bool, err error) {
 	if earlier := s.earlierRequest(t, digest); earlier != "" {
 		return earlier != id, nil
 	}
-	if err = decide(); err == nil && id != "" && s.footprints.byTenant[tenant] < maxTenantBytes+keyReserve {
+	if err = decide(); err == nil && s.footprints.byTenant[tenant] < maxTenantBytes+keyReserve {
 		s.noteRequest(t, digest, tenant, id)
 	}
 	return false, err
@@ -107,6 +107,11 @@ func (s *Requests) earlierRequest(t *Tx, digest string) string {
 
 // MadeBy returns the id of what a request has made, or "".
 func (s *Requests) MadeBy(digest string) string { return s.byDigest[digest].GetCrawl() }
+
+// Earlier is MadeBy, and also returns a revision that has the request's change.
+func (s *Requests) Earlier(digest string) (made string, revision int64) {
+	return s.MadeBy(digest), s.keys.stamps[keyRequest+digest].revision
+}
 
 func (s *Requests) noteRequest(t *Tx, digest, tenant, id string) {
 	if digest != "" {

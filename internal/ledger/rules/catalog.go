@@ -94,12 +94,12 @@ var catalogKinds = []kind{
 			s.Catalog.setDeletion(c.name, as[wire.Deletion](c))
 			s.config.Retirements.Deleted(c.name)
 		},
-		alters: func(s *State, w write) Shown { return alteredByRemoval(w, written(w, new(wire.Deletion)).Tenant) },
+		alters: func(s *State, w write) Shown { return alteredByRemoval(s, w, written(w, new(wire.Deletion)).Tenant) },
 	},
 	{
 		prefix: keyKept, awaited: true, value: message[wire.KeptCrawl],
 		apply:  func(s *State, c *change) { s.Catalog.setKept(c.name, as[wire.KeptCrawl](c)) },
-		alters: func(s *State, w write) Shown { return alteredByRemoval(w, written(w, new(wire.KeptCrawl)).Tenant) },
+		alters: func(s *State, w write) Shown { return alteredByRemoval(s, w, written(w, new(wire.KeptCrawl)).Tenant) },
 	},
 	{
 		prefix: keyRetry, value: message[wire.RetiredRetry],
@@ -123,9 +123,23 @@ func (s *Catalog) indexCrawl(c *crawlState, edit func(*sortedSet, string)) {
 }
 
 // alteredByRemoval says which reads show a write that deletes a crawl or keeps it for others.
-func alteredByRemoval(w write, tenant string) Shown {
+func alteredByRemoval(s *State, w write, tenant string) Shown {
 	if w.Delete {
 		return Shown{}
 	}
-	return shownOf(cmp.Or(tenant, w.owner), Subject{TopicCrawls, w.name}, Subject{TopicArchives, w.name}, Subject{TopicCollections, ""}, Subject{TopicPublic, ""})
+	altered := shownOf(cmp.Or(tenant, w.owner), Subject{TopicCrawls, w.name}, Subject{TopicArchives, w.name}, Subject{TopicCollections, ""}, Subject{TopicPublic, ""})
+	retried := s.Catalog.Retried(w.name)
+	if c := s.Crawls.byID[w.name]; c != nil {
+		retried = c.spec.Retry.Of
+	}
+	altered.add(listingRetry(retried)...)
+	return altered
+}
+
+// listingRetry returns the subjects of the crawls that a retry retries, since their status lists it.
+func listingRetry(retried []string) (subjects []Subject) {
+	for _, id := range retried {
+		subjects = append(subjects, Subject{TopicCrawls, id})
+	}
+	return subjects
 }

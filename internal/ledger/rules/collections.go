@@ -74,10 +74,13 @@ var collectionKinds = []kind{
 		apply: func(s *State, c *change) { s.Collections.setCollection(c.name, as[wire.CollectionRecord](c)) },
 		alters: func(s *State, w write) Shown {
 			tenant, name, _ := strings.Cut(w.name, "/")
+			altered := shownOf(tenant, Subject{TopicCollections, name}, Subject{TopicPublished, ""})
 			if w.Delete { // Its crawls are then shown without a collection.
-				return shownOf(tenant, Subject{TopicCollections, name}, Subject{TopicPublished, ""}, Subject{TopicCrawls, ""})
+				altered.add(Subject{TopicCrawls, ""})
+			} else if old, err := s.Collections.Get(tenant, name); err == nil && old.Record.Access != written(w, new(wire.CollectionRecord)).Access {
+				altered.add(Subject{TopicAccess, ""})
 			}
-			return shownOf(tenant, Subject{TopicCollections, name}, Subject{TopicPublished, ""})
+			return altered
 		},
 	},
 	{

@@ -69,6 +69,10 @@ var checkKinds = []kind{
 	{
 		prefix: keyVerification, value: message[wire.Verification],
 		apply: func(s *State, c *change) { s.Checks.setVerification(c.name, as[wire.Verification](c)) },
+		alters: func(_ *State, w write) Shown {
+			id, tenant, _ := strings.Cut(w.name, "/")
+			return shownOf(tenant, Subject{TopicCrawls, id})
+		},
 	},
 	{
 		prefix: keyReplica, value: message[wire.Replica],

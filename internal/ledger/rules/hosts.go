@@ -40,7 +40,7 @@ var hostKinds = []kind{
 			setOrDelete(s.Hosts.byName, c.name, as[wire.HostRecord](c))
 			s.Hosts.changed.Fire()
 		},
-		alters: func(s *State, w write) Shown { return shownOf(OperatorTenant, Subject{TopicHosts, ""}) },
+		alters: func(s *State, w write) Shown { return shownOf(OperatorTenant) },
 	},
 	{
 		prefix: keyNote, value: message[wire.HostNote],

@@ -27,8 +27,8 @@ type kind struct {
 	spec func(*change) (encoded []byte, ok bool)
 	// apply moves the State past a change. It is nil if all that matters is when a key was written.
 	apply func(*State, *change)
-	// alters says which reads show a user's write, so that they wait until the store has it.
-	// Every kind that users change and read needs it.
+	// alters says whose key a user writes, and which narrowed answers show that (unconfirmed.go). If it is nil, they all do.
+	// Its first subject also names the thing in the audit trail.
 	alters func(*State, write) Shown
 }
 

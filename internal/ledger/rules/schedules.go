@@ -74,7 +74,7 @@ var scheduleKinds = []kind{
 			if record.GetSite() != nil { // One note on keySites stands for all.
 				return Shown{}
 			}
-			return shownOf(record.GetTenant(), Subject{TopicSchedules, w.name})
+			return shownOf(record.GetTenant(), Subject{topicSchedules, w.name})
 		},
 	},
 	{

@@ -63,9 +63,9 @@ var seedListKinds = []kind{
 		apply: func(s *State, c *change) { s.SeedLists.setSeedList(c.name, as[wire.SeedListRecord](c)) },
 		alters: func(s *State, w write) Shown {
 			if w.Delete {
-				return shownOf(s.SeedLists.byID[w.name].GetTenant(), Subject{TopicSeedLists, ""})
+				return shownOf(s.SeedLists.byID[w.name].GetTenant())
 			}
-			return shownOf(written(w, new(wire.SeedListRecord)).Tenant, Subject{TopicSeedLists, ""})
+			return shownOf(written(w, new(wire.SeedListRecord)).Tenant)
 		},
 	},
 	{prefix: keyListsChanged, local: true},

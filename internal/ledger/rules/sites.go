@@ -54,7 +54,7 @@ var siteKinds = []kind{
 		prefix: keySites, awaited: true,
 		alters: func(_ *State, w write) Shown {
 			tenant, _, _ := strings.Cut(w.name, "/")
-			return shownOf(tenant, Subject{TopicSites, ""}, Subject{TopicSchedules, ""})
+			return shownOf(tenant, Subject{TopicSites, ""})
 		},
 	},
 }

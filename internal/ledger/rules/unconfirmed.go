@@ -1,11 +1,16 @@
 package rules
 
-// A user's change is in force at once, and confirmed when the store has it. In between, a read that shows the change must say so.
-// So the change's own transaction leaves a note of what it alters. The notes are in the ledger, and not in one
-// coordinator's memory, since a coordinator that restarts could tell neither who made a change nor what was deleted.
+// A user's change is in force at once, and confirmed when the store has it. In between, an answer that shows the change must say so.
+// So the change's own transaction leaves a note for each tenant that it affects, and an answer waits for all of its tenant's notes.
+// The notes are in the ledger, and not in one coordinator's memory, since a coordinator that restarts could tell
+// neither who made a change nor what was deleted.
+//
+// A few answers, such as downloads, must not wait for every change. They name the subjects that they show, and a note
+// lists those that its change alters. A kind of key that says nothing alters them all, so forgetting one costs only time.
 
 import (
 	"encoding/json"
+	"maps"
 	"slices"
 	"strings"
 
@@ -14,25 +19,27 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 )
 
-// A Topic is a kind of thing that users change and read.
+// A Topic is a kind of thing that users change.
 type Topic string
 
-// The topics.
+// The topics that narrowed answers show.
 const (
+	TopicAccess      Topic = "access"      // who may see what: tokens, blocks, releases, and the access of collections
 	TopicCrawls      Topic = "crawls"      // their states, settings and labels, by id
 	TopicArchives    Topic = "archives"    // whether a crawl exists and so can be downloaded, by its id
 	TopicNames       Topic = "names"       // of crawls, which the list of sealed files shows
 	TopicCollections Topic = "collections" // by name
 	TopicPublic      Topic = "public"      // which captures a tenant lets the public see
 	TopicPublished   Topic = "published"   // which of its collections
-	TopicSchedules   Topic = "schedules"   // by id
 	TopicSites       Topic = "sites"
-	TopicSeedLists   Topic = "seed-lists"
-	TopicBlocks      Topic = "blocks" // by id
-	TopicWebhooks    Topic = "webhooks"
 	TopicTokens      Topic = "tokens"
-	TopicTenants     Topic = "tenants" // by name
-	TopicHosts       Topic = "hosts"
+)
+
+// The topics that only the audit trail names.
+const (
+	topicSchedules Topic = "schedules" // by id
+	topicBlocks    Topic = "blocks"    // by id
+	topicTenants   Topic = "tenants"   // by name
 )
 
 // A Subject is one thing of a topic. An empty topic or name stands for all.
@@ -41,7 +48,8 @@ type Subject struct {
 	Name  string
 }
 
-// A Shown is what a read shows: some subjects of one tenant, or of all if Tenant is empty.
+// A Shown is what an answer shows, or what a change alters. An empty Tenant stands for all.
+// An answer without Subjects shows every change of its tenant. A change without any alters only such answers.
 type Shown struct {
 	Tenant   string
 	Subjects []Subject
@@ -49,13 +57,33 @@ type Shown struct {
 
 func overlaps[T ~string](a, b T) bool { return a == b || a == "" || b == "" }
 
-func (s Shown) includes(altered Subject) bool {
-	return slices.ContainsFunc(s.Subjects, func(own Subject) bool {
-		return overlaps(own.Topic, altered.Topic) && overlaps(own.Name, altered.Name)
-	})
+// includes reports whether an answer shows a change of its tenant that alters some subjects.
+func (s Shown) includes(altered []Subject) bool {
+	for _, own := range s.Subjects {
+		for _, other := range altered {
+			if overlaps(own.Topic, other.Topic) && overlaps(own.Name, other.Name) {
+				return true
+			}
+		}
+	}
+	return len(s.Subjects) == 0
 }
 
-// A changeNote says what the last write of a user to one key has altered.
+// maxSubjects bounds a note. One that would list more stands for all.
+const maxSubjects = 64
+
+func (s *Shown) add(subjects ...Subject) {
+	for _, subject := range subjects {
+		if !slices.Contains(s.Subjects, subject) {
+			s.Subjects = append(s.Subjects, subject)
+		}
+	}
+	if len(s.Subjects) > maxSubjects {
+		s.Subjects = []Subject{{}}
+	}
+}
+
+// A changeNote says what one transaction of a user has altered of one tenant.
 type changeNote struct {
 	altered  Shown
 	revision int64
@@ -83,28 +111,49 @@ func (n changeNotes) apply(c *change) {
 	n[tenant][c.Key] = note
 }
 
-// AsUsersChange makes a decision for a user, and notes what its writes alter. The owner is the tenant whose crawl
-// is changed, for the writes that do not name one.
+// AsUsersChange makes a decision for a user, and leaves a note for each tenant whose things it writes.
+// The owner is the tenant that the call is about. It is empty for tidying up, which is no user's change unless a write names a tenant.
 func (s *State) AsUsersChange(t *Tx, owner string, decide func() error) error {
 	first := len(t.txn.Then)
-	if err := decide(); err != nil || s.Backup.record == nil {
+	t.alsoAltered = nil
+	if err := decide(); err != nil || s.Backup.record == nil || len(t.txn.Then) == first {
 		return err
 	}
-	for _, w := range t.txn.Then[first:] {
-		if altered := s.alteredBy(w, owner); len(altered.Subjects) > 0 {
-			key := keyUnconfirmed + altered.Tenant + "\x00" + w.Key
-			if earlier := s.Backup.changeNotes[altered.Tenant][key]; !s.Backup.Has(earlier.revision) { // The new note stands for both.
-				for _, subject := range earlier.altered.Subjects {
-					if !slices.Contains(altered.Subjects, subject) {
-						altered.Subjects = append(altered.Subjects, subject)
-					}
-				}
-			}
-			value, _ := json.Marshal(altered) // It has only strings.
-			t.putBytes(key, value)
+	writes, unnamed := t.txn.Then[first:], Shown{Subjects: t.alsoAltered}
+	notes, keys := map[string]*Shown{}, map[string]string{} // by tenant
+	for _, w := range writes {
+		altered := s.alteredBy(w, owner)
+		if altered.Tenant == "" {
+			unnamed.add(altered.Subjects...)
+			continue
 		}
+		if notes[altered.Tenant] == nil {
+			notes[altered.Tenant], keys[altered.Tenant] = &Shown{Tenant: altered.Tenant}, w.Key
+		}
+		notes[altered.Tenant].add(altered.Subjects...)
+	}
+	switch {
+	case owner == "" || notes[owner] != nil:
+	case owner != OperatorTenant:
+		notes[owner], keys[owner] = &Shown{Tenant: owner}, writes[0].Key
+	case len(notes) == 0: // Nothing says whom the operator's change affects.
+		notes[""], keys[""] = new(Shown), writes[0].Key
+	}
+	for _, tenant := range slices.Sorted(maps.Keys(notes)) {
+		notes[tenant].add(unnamed.Subjects...)
+		s.Backup.putNote(t, keys[tenant], notes[tenant])
 	}
 	return nil
+}
+
+// putNote files a note under one of the keys that its change writes, so that changes conflict no more than they would without notes.
+func (s *Backup) putNote(t *Tx, written string, altered *Shown) {
+	key := keyUnconfirmed + altered.Tenant + "\x00" + written
+	if earlier := s.changeNotes[altered.Tenant][key]; !s.Has(earlier.revision) { // The new note stands for both.
+		altered.add(earlier.altered.Subjects...)
+	}
+	value, _ := json.Marshal(altered) // It has only strings.
+	t.putBytes(key, value)
 }
 
 // A write is one that a user's change makes.
@@ -114,13 +163,26 @@ type write struct {
 	owner string // the tenant whose crawl is changed, for the writes that do not name one
 }
 
-// alteredBy says which reads show a write.
+// isBesideAnother reports whether users write a kind of key only with one that has alters, which then speaks for both.
+func isBesideAnother(prefix string) bool {
+	switch prefix {
+	case keyRequest, keyAudit, keyToken, keyRuns, keyWebhookStatus,
+		keyHead, keySeeds, keySpec, keyEvent, keyUncounted, keyMember, keyWatched, // with a crawl's record or label
+		keyFile, keyRetry, keyDamage, keyDebt, keyExternalSource, keyRetiredBytes, keyReceipt: // with its deletion
+		return true
+	}
+	return kinds[prefix].local
+}
+
+// alteredBy says whose write it is, if that is known, and which narrowed answers show it.
 func (s *State) alteredBy(w kv.Write, owner string) Shown {
 	prefix := kindOf(w.Key)
 	if alters := kinds[prefix].alters; alters != nil {
 		return alters(s, write{w, w.Key[len(prefix):], owner})
+	} else if isBesideAnother(prefix) {
+		return Shown{}
 	}
-	return Shown{}
+	return Shown{Subjects: []Subject{{}}}
 }
 
 func shownOf(tenant string, subjects ...Subject) Shown { return Shown{tenant, subjects} }
@@ -146,7 +208,7 @@ func (s *Backup) LastUnconfirmed(shown Shown) Mark {
 	last := Mark{Group: s.record.GetGroup()}
 	search := func(notes map[string]changeNote) {
 		for _, note := range notes {
-			if note.revision > max(last.Revision, s.revision()) && slices.ContainsFunc(note.altered.Subjects, shown.includes) {
+			if note.revision > max(last.Revision, s.revision()) && shown.includes(note.altered.Subjects) {
 				last.Revision = note.revision
 			}
 		}

@@ -77,7 +77,7 @@ var webhookKinds = []kind{
 	{
 		prefix: keyWebhooks, awaited: true, value: message[wire.Webhooks],
 		apply:  func(s *State, c *change) { s.Webhooks.setWebhooks(c.name, as[wire.Webhooks](c)) },
-		alters: func(s *State, w write) Shown { return shownOf(w.name, Subject{TopicWebhooks, ""}) },
+		alters: func(s *State, w write) Shown { return shownOf(w.name) },
 	},
 	{
 		prefix: keyWebhookStatus, value: message[wire.WebhookStatus],

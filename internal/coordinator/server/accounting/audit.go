@@ -25,9 +25,6 @@ func (s *Service) getAudit(ctx context.Context, caller httpapi.Caller, in *api.A
 	newest, err := ledger.Read(ctx, s.cfg.Ledger, caller.Consistency, func(state *rules.State) ([]*wire.AuditRow, error) {
 		return state.Audit.Newest(q.Tenant, q.Before, q.Limit+1, q.Wants), nil
 	})
-	if err == nil {
-		err = s.awaitStore(ctx)
-	}
 	if err != nil {
 		return nil, err
 	}

@@ -33,15 +33,14 @@ func New(cfg Config) *Service { return &Service{cfg} }
 func (s *Service) AddRoutes(r *httpapi.Router) {
 	usage := map[string]*huma.MediaType{"application/json": {Schema: r.Schema(reflect.TypeFor[api.UsageList]())}, "text/csv": {}}
 	httpapi.Add(r, httpapi.Route{ID: "get-usage", Method: http.MethodGet, Path: "/v1/usage", Access: httpapi.Reader,
-		Shows: httpapi.ShowsEverything, Replies: map[string]*huma.Response{"200": {Description: "OK", Content: usage}},
+		Replies: map[string]*huma.Response{"200": {Description: "OK", Content: usage}},
 		Summary: "List what was used in each month, oldest first"}, s.getUsage)
 	httpapi.Add(r, httpapi.Route{ID: "get-audit", Method: http.MethodGet, Path: "/v1/audit", Access: httpapi.Admin,
-		Shows:   httpapi.ShowsEverything,
 		Summary: "List who has changed what, newest first"}, s.getAudit)
 }
 
 // awaitStore returns once no restore of the ledger can take back anything that has been read from it.
-// The router waits only for users' changes that have a topic, and these answers also show commits and rows that have none.
+// The router waits only for users' changes, and usage also shows commits.
 func (s *Service) awaitStore(ctx context.Context) error {
 	err := s.cfg.Ledger.Confirm(ctx, ledger.ReadOnly())
 	if errors.Is(err, ledger.ErrUnconfirmed) {

@@ -17,11 +17,11 @@ func (s *Service) addClusterRoutes(r *httpapi.Router) {
 	httpapi.Add(r, httpapi.Route{ID: "health", Method: http.MethodGet, Path: httpapi.HealthPath, Access: httpapi.Anyone,
 		Summary: "Answer 200 once this coordinator can serve"}, s.health)
 	httpapi.Add(r, httpapi.Route{ID: "who-am-i", Method: http.MethodGet, Path: "/v1/me", Access: httpapi.Reader,
-		Shows: httpapi.ShowsAccount, InOutage: httpapi.GoesOn,
-		Summary: "Show whose token this is, its limits, and its use of them"}, s.whoAmI)
+		InOutage: httpapi.GoesOn,
+		Summary:  "Show whose token this is, its limits, and its use of them"}, s.whoAmI)
 	httpapi.Add(r, httpapi.Route{ID: "get-cluster", Method: http.MethodGet, Path: "/v1/cluster", Access: httpapi.Operator,
-		Shows: httpapi.ShowsEverything, InOutage: httpapi.GoesOn,
-		Summary: "Show the cluster's capacity and its live workers and renderers"}, s.cluster)
+		InOutage: httpapi.GoesOn,
+		Summary:  "Show the cluster's capacity and its live workers and renderers"}, s.cluster)
 }
 
 func (s *Service) health(ctx context.Context, caller httpapi.Caller, _ *struct{}) (*httpapi.Reply[api.Health], error) {

@@ -29,14 +29,12 @@ const leaderRetry = 50 * time.Millisecond
 
 func (s *Service) addHostRoutes(r *httpapi.Router) {
 	httpapi.Add(r, httpapi.Route{ID: "list-hosts", Method: http.MethodGet, Path: "/v1/hosts", Access: httpapi.Operator,
-		Shows:   httpapi.ShowsTopic(rules.TopicHosts),
 		Summary: "List the hosts that have a politeness of their own"}, s.listHosts)
 	httpapi.Add(r, httpapi.Route{ID: "set-host", Method: http.MethodPut, Path: "/v1/hosts/{host}", Access: httpapi.Operator,
 		Summary: "Set the most that all crawls together may ask of a host"}, s.setHost)
 	httpapi.Add(r, httpapi.Route{ID: "update-host", Method: http.MethodPatch, Path: "/v1/hosts/{host}", Access: httpapi.Operator,
 		Summary: "Change a host's own politeness. What the body leaves out stays"}, s.updateHost)
 	httpapi.Add(r, httpapi.Route{ID: "get-host", Method: http.MethodGet, Path: "/v1/hosts/{host}", Access: httpapi.Operator,
-		Shows:   httpapi.ShowsTopic(rules.TopicHosts),
 		Summary: "Get a host's own politeness"}, s.getHost)
 	httpapi.Add(r, httpapi.Route{ID: "delete-host", Method: http.MethodDelete, Path: "/v1/hosts/{host}", Access: httpapi.Operator,
 		Summary: "Leave a host's politeness to the crawls again"}, s.deleteHost)

@@ -10,7 +10,7 @@ import (
 )
 
 func (s *Service) addReplicaRoutes(r *httpapi.Router) {
-	httpapi.Add(r, httpapi.Route{ID: "list-locked-copies", Method: http.MethodGet, Path: "/v1/replica/locked", Access: httpapi.Operator, Shows: httpapi.ShowsEverything,
+	httpapi.Add(r, httpapi.Route{ID: "list-locked-copies", Method: http.MethodGet, Path: "/v1/replica/locked", Access: httpapi.Operator,
 		Summary: "List the deleted or thinned crawls of which the replica's Object Lock keeps copies"}, s.listLockedCopies)
 }
 

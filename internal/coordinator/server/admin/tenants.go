@@ -21,10 +21,8 @@ func (s *Service) addTenantRoutes(r *httpapi.Router) {
 	httpapi.Add(r, httpapi.Route{ID: "create-tenant", Method: http.MethodPost, Path: "/v1/tenants", Access: httpapi.Operator, Status: http.StatusCreated, Key: httpapi.KeptByHandler,
 		Summary: "Add a tenant. Its token is shown only now"}, s.createTenant)
 	httpapi.Add(r, httpapi.Route{ID: "list-tenants", Method: http.MethodGet, Path: "/v1/tenants", Access: httpapi.Operator,
-		Shows:   httpapi.ShowsAccount,
 		Summary: "List tenants"}, s.listTenants)
 	httpapi.Add(r, httpapi.Route{ID: "get-tenant", Method: http.MethodGet, Path: "/v1/tenants/{name}", Access: httpapi.Operator,
-		Shows:   httpapi.ShowsAccount,
 		Summary: "Get a tenant"}, s.getTenant)
 	httpapi.Add(r, httpapi.Route{ID: "update-tenant", Method: http.MethodPatch, Path: "/v1/tenants/{name}", Access: httpapi.Operator,
 		Summary: "Change a tenant's limits"}, s.updateTenant)

@@ -19,7 +19,6 @@ func (s *Service) addTokenRoutes(r *httpapi.Router) {
 	httpapi.Add(r, httpapi.Route{ID: "create-token", Method: http.MethodPost, Path: "/v1/tokens", Access: httpapi.Admin, Status: http.StatusCreated, Key: httpapi.KeptByHandler,
 		Summary: "Make a token with a name and a role. It is shown only now"}, s.createToken)
 	httpapi.Add(r, httpapi.Route{ID: "list-tokens", Method: http.MethodGet, Path: "/v1/tokens", Access: httpapi.Admin,
-		Shows:   httpapi.ShowsTopic(rules.TopicTokens),
 		Summary: "List the named tokens, oldest first"}, s.listTokens)
 	httpapi.Add(r, httpapi.Route{ID: "delete-token", Method: http.MethodDelete, Path: "/v1/tokens/{id}", Access: httpapi.Admin,
 		Summary: "End a token, and the links and read tokens that it has made. Its crawls and schedules carry on"}, s.deleteToken)

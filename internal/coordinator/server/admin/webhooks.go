@@ -27,10 +27,8 @@ func (s *Service) addWebhookRoutes(r *httpapi.Router) {
 	httpapi.Add(r, httpapi.Route{ID: "create-webhook", Method: http.MethodPost, Path: "/v1/webhooks", Access: httpapi.Admin, Status: http.StatusCreated, Key: httpapi.KeptByHandler,
 		Summary: "Have changes of your crawls' states, or of their pages, posted to a URL. Its secret is shown only now"}, s.createWebhook)
 	httpapi.Add(r, httpapi.Route{ID: "list-webhooks", Method: http.MethodGet, Path: "/v1/webhooks", Access: httpapi.Reader,
-		Shows:   httpapi.ShowsTopic(rules.TopicWebhooks, rules.TopicCrawls), // Changes to crawls make the pending events.
 		Summary: "List webhooks"}, s.listWebhooks)
 	httpapi.Add(r, httpapi.Route{ID: "get-webhook", Method: http.MethodGet, Path: "/v1/webhooks/{id}", Access: httpapi.Reader,
-		Shows:   httpapi.ShowsTopic(rules.TopicWebhooks, rules.TopicCrawls), // Changes to crawls make the pending events.
 		Summary: "Get a webhook, and how its deliveries are going"}, s.getWebhook)
 	httpapi.Add(r, httpapi.Route{ID: "delete-webhook", Method: http.MethodDelete, Path: "/v1/webhooks/{id}", Access: httpapi.Admin,
 		Summary: "Delete a webhook, and the events that wait for it"}, s.deleteWebhook)

@@ -23,10 +23,8 @@ func (s *Service) addBlockRoutes(r *httpapi.Router) {
 	httpapi.Add(r, httpapi.Route{ID: "create-block", Access: httpapi.Admin, Method: http.MethodPost, Path: "/v1/blocks", Status: http.StatusCreated, Key: httpapi.KeptByHandler,
 		Summary: "Keep some captures out of all your public collections. Their links answer 451, and the files stay as they are"}, s.createBlock)
 	httpapi.Add(r, httpapi.Route{ID: "list-blocks", Access: httpapi.Reader, Method: http.MethodGet, Path: "/v1/blocks",
-		Shows:   httpapi.ShowsTopic(rules.TopicBlocks),
 		Summary: "List blocks"}, s.listBlocks)
 	httpapi.Add(r, httpapi.Route{ID: "get-block", Access: httpapi.Reader, Method: http.MethodGet, Path: "/v1/blocks/{id}",
-		Shows:   httpapi.ShowsTopic(rules.TopicBlocks, rules.TopicCollections),
 		Summary: "Get a block, and how many captures it covers"}, s.getBlock)
 	httpapi.Add(r, httpapi.Route{ID: "delete-block", Access: httpapi.Admin, Method: http.MethodDelete, Path: "/v1/blocks/{id}", Summary: "Lift a block"}, s.deleteBlock)
 	httpapi.Add(r, httpapi.Route{ID: "release-crawl", Access: httpapi.Admin, Method: http.MethodPost, Path: "/v1/crawls/{id}/release",

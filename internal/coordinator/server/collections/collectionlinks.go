@@ -9,12 +9,11 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/public"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/ledger"
-	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
 
 func (s *Service) addCollectionLinkRoute(r *httpapi.Router) {
 	httpapi.Add(r, httpapi.Route{ID: "create-collection-replay-link", Method: http.MethodPost, Path: "/v1/collections/{name}/replay-link", Access: httpapi.Reader,
-		Shows:   httpapi.ShowsTopic(rules.TopicCollections),
+		ChangesNothing: true, Narrow: httpapi.OneCollection,
 		Summary: "Make a link that replays a collection as the public pages do, also a private one, without a token for 12 hours",
 		Details: "The link ends with the token that made it. It obeys blocks, and shows withheld crawls only to a request that also has a token, or to a browser that was signed in."},
 		s.createCollectionLink)

@@ -20,10 +20,8 @@ func (s *Service) addCollectionRoutes(r *httpapi.Router) {
 	httpapi.Add(r, httpapi.Route{ID: "create-collection", Access: httpapi.Curator, Method: http.MethodPost, Path: "/v1/collections", Status: http.StatusCreated, Key: httpapi.KeptByHandler,
 		Summary: "Make a collection, which crawls can then name"}, s.createCollection)
 	httpapi.Add(r, httpapi.Route{ID: "list-collections", Access: httpapi.Reader, Method: http.MethodGet, Path: "/v1/collections",
-		Shows:   httpapi.ShowsTopic(rules.TopicCollections),
 		Summary: "List collections, by name"}, s.listCollections)
 	httpapi.Add(r, httpapi.Route{ID: "get-collection", Access: httpapi.Reader, Method: http.MethodGet, Path: "/v1/collections/{name}",
-		Shows:   httpapi.ShowsTopic(rules.TopicCollections),
 		Summary: "Get a collection, and how much it holds"}, s.getCollection)
 	httpapi.Add(r, httpapi.Route{ID: "update-collection", Access: httpapi.Curator, Method: http.MethodPatch, Path: "/v1/collections/{name}", Key: httpapi.KeptByHandler,
 		Summary: "Change a collection's title, access, search, watch or metadata"}, s.updateCollection)

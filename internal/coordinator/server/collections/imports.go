@@ -43,10 +43,9 @@ func (s *Service) addImportRoutes(r *httpapi.Router) {
 		Summary: "Import a WARC, ARC or WACZ file, or all files of a WASAPI list, into a collection",
 		Details: "A file is durable when this returns. The import is a crawl, which can be suspended, resumed, moved and searched like any other."}, s.createImport)
 	httpapi.Add(r, httpapi.Route{ID: "list-imports", Method: http.MethodGet, Path: "/v1/imports", Access: httpapi.Reader,
-		Shows:   httpapi.ShowsTopic(rules.TopicCrawls),
 		Summary: "List imports, newest first"}, s.listImports)
 	httpapi.Add(r, httpapi.Route{ID: "get-import", Method: http.MethodGet, Path: "/v1/imports/{id}", Access: httpapi.Reader,
-		Shows:   httpapi.ShowsTopic(rules.TopicCrawls),
+		Narrow:  httpapi.OneCrawl,
 		Summary: "Get an import and its progress"}, httpapi.OnCrawl(func(ctx context.Context, caller httpapi.Caller, id string) (api.Crawl, error) {
 		return s.cfg.Crawls.Answer(s.cfg.Owned.Import(ctx, caller, id))
 	}))
@@ -161,7 +160,7 @@ func (s *Service) ImportFile(ctx context.Context, caller httpapi.Caller, in File
 	spec, room, err := s.importSpec(beginning, caller, in.Collection, file.Name)
 	if err != nil {
 		return api.Crawl{}, err
-	} else if earlier := s.cfg.Ledger.CrawlOfKey(caller.Tenant, in.Key); earlier != "" {
+	} else if earlier := s.cfg.Ledger.CrawlOfKey(caller.Call, caller.Tenant, in.Key); earlier != "" {
 		return s.importOfKey(beginning, caller, earlier)
 	}
 	body := &arrivingFile{Reader: in.Content, room: room}
@@ -247,9 +246,10 @@ func (s *Service) deleteImport(ctx context.Context, caller httpapi.Caller, in *h
 }
 
 func (s *Service) discard(ctx context.Context, caller httpapi.Caller, id string) error {
-	cancelling := caller.Call.WithoutKey()
-	defer cancelling.Prepare()()
-	if _, err := s.cfg.Ledger.Cancel(ctx, cancelling, id); errors.Is(err, ledger.ErrUnavailable) { // Any other says that it has ended.
+	prepared := caller.Call.Prepare()
+	_, err := s.cfg.Ledger.Cancel(ctx, caller.Call, id)
+	prepared()
+	if errors.Is(err, ledger.ErrUnavailable) { // Any other says that it has ended.
 		return err
 	}
 	return s.cfg.Crawls.DeleteCrawl(ctx, caller, id)

@@ -27,12 +27,12 @@ const replanPause = 50 * time.Millisecond
 func (s *Service) submitList(ctx context.Context, caller httpapi.Caller, asked crawl.Spec, key string) (api.Crawl, error) {
 	for {
 		spec := asked
-		if s.cfg.Ledger.CrawlOfKey(caller.Tenant, key) == "" {
-			if same, err := s.followEarlier(ctx, caller, &spec); err != nil {
-				return same, err
-			} else if same.ID != "" {
-				return same, s.cfg.Ledger.NoteKey(ctx, caller.Call, caller.Tenant, key, same.ID)
-			}
+		if made := s.cfg.Ledger.CrawlOfKey(caller.Call, caller.Tenant, key); made != "" {
+			return s.importOfKey(ctx, caller, made)
+		} else if same, err := s.followEarlier(ctx, caller, &spec); err != nil {
+			return same, err
+		} else if same.ID != "" {
+			return same, s.cfg.Ledger.NoteKey(ctx, caller.Call, caller.Tenant, key, same.ID)
 		}
 		if c, err := s.cfg.Crawls.CreateCrawl(ctx, caller, spec, key); !errors.Is(err, rules.ErrListImported) || !wait.Sleep(ctx, replanPause) {
 			return c, err

@@ -20,7 +20,7 @@ func TestRetriesOfATenantHaveATenthOfACoreAfterTheFirstMinute(t *testing.T) {
 		slow, client := ledger.New(ledger.Config{Log: slog.New(slog.DiscardHandler)}), ledgertest.NewCluster().Client(0)
 		client.SetFaults(ledgertest.Faults{Delay: 400 * time.Millisecond})
 		go slow.Run(t.Context(), client)
-		s, served := New(Config{Owned: owned.Finder{Catalog: catalog.Catalog{Ledger: slow}}, Limiters: httpapi.NewLimiters()}), 0
+		s, served := New(Config{Ledger: slow, Owned: owned.Finder{Catalog: catalog.Catalog{Ledger: slow}}, Limiters: httpapi.NewLimiters()}), 0
 		for start := time.Now(); time.Since(start) < 20*time.Minute; time.Sleep(100 * time.Millisecond) {
 			if _, err := s.retryCrawl(t.Context(), httpapi.Caller{Tenant: "a"}, &retryInput{}); errors.Is(err, ledger.ErrNotFound) {
 				served++

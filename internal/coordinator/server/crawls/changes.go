@@ -132,12 +132,16 @@ func (s *Service) unended(ctx context.Context, caller httpapi.Caller, id string)
 func (s *Service) change(ctx context.Context, caller httpapi.Caller, id string, do write) (api.Crawl, error) {
 	finder := caller
 	finder.Consistency = caller.Consistency.OrUnshown()
-	if _, err := s.unended(ctx, finder, id); err != nil {
+	if ended, err := s.unended(ctx, finder, id); errors.Is(err, ledger.ErrConflict) && caller.Call.IsRepeat() {
+		return s.describe(ended), s.awaitStop(ctx, s.describe(ended))
+	} else if err != nil {
 		return api.Crawl{}, err
 	}
 	c, err := do(ctx, caller.Call, id, caller.Key)
 	if errors.Is(err, ledger.ErrNoCrawl) { // It has ended meanwhile, and has left the ledger.
-		if _, ended := s.unended(ctx, caller, id); ended != nil {
+		if found, ended := s.unended(ctx, caller, id); errors.Is(ended, ledger.ErrConflict) && caller.Call.IsRepeat() {
+			c, err = found, nil
+		} else if ended != nil {
 			err = ended
 		}
 	}

@@ -21,10 +21,9 @@ func (s *Service) addCrawlRoutes(r *httpapi.Router) {
 		Summary: "Submit a crawl. It is durable when this returns",
 		Details: "If the tenant's min_delay_ms is above a default delay, that is the default."}, s.createCrawl)
 	httpapi.Add(r, httpapi.Route{ID: "list-crawls", Method: http.MethodGet, Path: "/v1/crawls", Access: httpapi.Reader,
-		Shows:   httpapi.ShowsTopic(rules.TopicCrawls),
 		Summary: "List crawls, newest first"}, s.listCrawls)
 	httpapi.Add(r, httpapi.Route{ID: "get-crawl", Method: http.MethodGet, Path: "/v1/crawls/{id}", Access: httpapi.Reader,
-		Shows:   httpapi.ShowsTopic(rules.TopicCrawls),
+		Narrow:  httpapi.OneCrawl,
 		Summary: "Get a crawl and its progress"}, httpapi.OnCrawl(s.Crawl))
 	httpapi.Add(r, httpapi.Route{ID: "update-crawl", Method: http.MethodPatch, Path: "/v1/crawls/{id}", Access: httpapi.Curator, Key: httpapi.KeptByHandler,
 		Summary: "Change a crawl, also while it runs"}, s.updateCrawl)
@@ -45,7 +44,7 @@ func (s *Service) addCrawlRoutes(r *httpapi.Router) {
 		Details: "It has the old crawl's settings, apart from those in the body, and follows links to the pages that the old one lacks. " +
 			"It is refused with 409 if there are no such URLs. With urls in the body, it takes just those, even after a 404."}, s.retryCrawl)
 	httpapi.Add(r, httpapi.Route{ID: "list-partitions", Method: http.MethodGet, Path: "/v1/crawls/{id}/partitions", Access: httpapi.Reader,
-		Shows:   httpapi.ShowsTopic(rules.TopicCrawls),
+		Narrow:  httpapi.OneCrawl,
 		Summary: "Show which worker holds a crawl, and under which fencing token. A divided crawl lists its root, and then its parts"}, s.listPartitions)
 }
 
@@ -64,6 +63,9 @@ type createCrawlInput struct {
 
 func (s *Service) createCrawl(ctx context.Context, caller httpapi.Caller, in *createCrawlInput) (*httpapi.Created[api.Crawl], error) {
 	submit := func() (api.Crawl, error) {
+		if made := s.cfg.Ledger.CrawlOfKey(caller.Call, caller.Tenant, caller.Key); made != "" {
+			return s.madeEarlier(ctx, caller, made)
+		}
 		spec, err := s.specOf(ctx, caller, in.Body)
 		if err != nil {
 			return api.Crawl{}, cmp.Or(s.checkToken(ctx, caller), err)
@@ -147,10 +149,20 @@ func (s *Service) CreateCrawl(ctx context.Context, caller httpapi.Caller, spec c
 		return api.Crawl{}, ended
 	}
 	// The crawl of a repeated key may have retired, or its spec may no longer pass, as when its base has been deleted.
-	if id := cmp.Or(c.ID, s.cfg.Ledger.CrawlOfKey(caller.Tenant, idempotencyKey)); id != "" {
-		if c, err = s.cfg.Catalog.At(caller.Consistency).Crawl(ctx, id); errors.Is(err, ledger.ErrNoCrawl) {
-			err = ledger.ErrKeyOfDeleted
-		}
+	if made := cmp.Or(c.ID, s.cfg.Ledger.CrawlOfKey(caller.Call, caller.Tenant, idempotencyKey)); made != "" {
+		return s.madeEarlier(ctx, caller, made)
+	}
+	return api.Crawl{}, err
+}
+
+// madeEarlier describes the crawl that a call's key has made.
+func (s *Service) madeEarlier(ctx context.Context, caller httpapi.Caller, id string) (api.Crawl, error) {
+	if err := s.checkToken(ctx, caller); err != nil {
+		return api.Crawl{}, err
+	}
+	c, err := s.cfg.Catalog.At(caller.Consistency).Crawl(ctx, id)
+	if errors.Is(err, ledger.ErrNoCrawl) {
+		err = ledger.ErrKeyOfDeleted
 	}
 	return s.Answer(c, err)
 }

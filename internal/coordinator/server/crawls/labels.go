@@ -18,7 +18,7 @@ import (
 // PatchCrawl applies a patch that has been checked. One that has only labels applies after the crawl has ended too.
 func (s *Service) PatchCrawl(ctx context.Context, caller httpapi.Caller, id string, patch api.CrawlPatch) (c api.Crawl, err error) {
 	var from string
-	if patch.Collection.Sent {
+	if patch.Collection.Sent && !caller.Call.IsRepeat() {
 		if from, err = s.checkMove(ctx, caller, id, patch); err != nil {
 			return c, err
 		}

@@ -26,7 +26,9 @@ type updateScheduleInput struct {
 
 func (s *Service) updateSchedule(ctx context.Context, caller httpapi.Caller, in *updateScheduleInput) (*httpapi.Reply[api.Schedule], error) {
 	shown, err := s.Schedule(ctx, caller, in.ID)
-	if err == nil && !onlyPauses(in.Body) {
+	if caller.Call.IsRepeat() {
+		return httpapi.ReplyWith(shown, err)
+	} else if err == nil && !onlyPauses(in.Body) {
 		err = s.cfg.AdminRules.CheckScheduling(ctx, caller, in.ID)
 	}
 	if err != nil {
@@ -50,9 +52,6 @@ func (s *Service) updateSchedule(ctx context.Context, caller httpapi.Caller, in 
 		err = write(crawl.Spec{}, "")
 	} else if err = s.cfg.Limiters.RunCheck(ctx, caller, func() error { return change.check(shown.Crawl) }); err == nil {
 		err = s.prepare(ctx, caller, shown.Tenant, r.Request().Spec(), write)
-	}
-	if err != nil && s.cfg.Ledger.HasScheduleChange(in.ID, change.caller.Key) { // What it named may have been deleted since.
-		schedule, err = ledger.Read(ctx, s.cfg.Ledger, caller.Consistency, func(state *rules.State) (ledger.Schedule, error) { return state.Schedules.Get(in.ID) })
 	}
 	if err != nil {
 		return nil, blameCrawl(err)

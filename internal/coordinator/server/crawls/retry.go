@@ -42,10 +42,9 @@ func (s *Service) RetryCrawl(ctx context.Context, caller httpapi.Caller, id stri
 		idempotencyKey += "\x00" + id
 	}
 	old, err := s.cfg.Owned.WholeCrawl(ctx, caller, id)
-	if idempotencyKey != "" && errors.Is(err, ledger.ErrNotFound) { // It may have been deleted since the first try.
-		if made := s.cfg.Ledger.CrawlOfKey(caller.Tenant, idempotencyKey); made != "" {
-			return s.Crawl(ctx, caller, made)
-		}
+	// The crawl may have been deleted since the first try.
+	if made := s.cfg.Ledger.CrawlOfKey(caller.Call, cmp.Or(old.Record.GetTenant(), caller.Tenant), idempotencyKey); made != "" {
+		return s.madeEarlier(ctx, caller, made)
 	}
 	if err != nil {
 		return api.Crawl{}, err

@@ -24,13 +24,10 @@ func (s *Service) addScheduleRoutes(r *httpapi.Router) {
 		Summary: "Make a crawl again and again, at the times of a cron line",
 		Details: "Each run is made exactly once, and one is skipped while the last has not ended."}, s.createSchedule)
 	httpapi.Add(r, httpapi.Route{ID: "list-schedules", Method: http.MethodGet, Path: "/v1/schedules", Access: httpapi.Reader,
-		Shows:   httpapi.ShowsTopic(rules.TopicSchedules),
 		Summary: "List schedules, newest first"}, s.listSchedules)
 	httpapi.Add(r, httpapi.Route{ID: "get-schedule", Method: http.MethodGet, Path: "/v1/schedules/{id}", Access: httpapi.Reader,
-		Shows:   httpapi.ShowsTopic(rules.TopicSchedules),
 		Summary: "Get a schedule, and what became of its last run"}, s.getSchedule)
 	httpapi.Add(r, httpapi.Route{ID: "list-schedule-seeds", Method: http.MethodGet, Path: "/v1/schedules/{id}/seeds", Access: httpapi.Reader,
-		Shows:   httpapi.ShowsTopic(rules.TopicSchedules),
 		Summary: "List all the seeds of a schedule"}, s.listScheduleSeeds)
 	httpapi.Add(r, httpapi.Route{ID: "update-schedule", Method: http.MethodPatch, Path: "/v1/schedules/{id}", Access: httpapi.Curator, Key: httpapi.KeptByHandler,
 		Summary: "Change or pause a schedule. The runs that it has made carry on as they are"}, s.updateSchedule)
@@ -52,6 +49,9 @@ func (s *Service) createSchedule(ctx context.Context, caller httpapi.Caller, in 
 
 // CreateSchedule checks a request as if its crawl were submitted now, except for the tenant's quota and queue.
 func (s *Service) CreateSchedule(ctx context.Context, caller httpapi.Caller, r api.ScheduleRequest, idempotencyKey string) (api.Schedule, error) {
+	if made := s.cfg.Ledger.ScheduleOfKey(caller.Call, caller.Tenant, idempotencyKey); made != "" {
+		return s.Schedule(ctx, caller, made)
+	}
 	record := &wire.ScheduleRecord{CreatedBy: caller.Name, Cron: strings.TrimSpace(r.Cron), Timezone: cmp.Or(r.Timezone, "UTC"), Dedup: r.Dedup, Paused: r.Paused}
 	if r.KeepDays != nil {
 		if err := caller.MustBe(httpapi.Admin, "set keep_days, which deletes runs"); err != nil {
@@ -74,9 +74,6 @@ func (s *Service) CreateSchedule(ctx context.Context, caller httpapi.Caller, r a
 			schedule, err = s.cfg.Ledger.CreateSchedule(ctx, caller.Call, caller.Tenant, spec, list, idempotencyKey, record, first)
 			return err
 		})
-	}
-	if id := s.cfg.Ledger.ScheduleOfKey(caller.Tenant, idempotencyKey); err != nil && id != "" { // as in CreateCrawl
-		schedule, err = ledger.Read(ctx, s.cfg.Ledger, caller.Consistency, func(state *rules.State) (ledger.Schedule, error) { return state.Schedules.Get(id) })
 	}
 	if err != nil {
 		return api.Schedule{}, blameCrawl(err)
@@ -158,6 +155,9 @@ func (s *Service) listSchedules(ctx context.Context, caller httpapi.Caller, quer
 }
 
 func (s *Service) runSchedule(ctx context.Context, caller httpapi.Caller, in *httpapi.IDPath) (*httpapi.Created[api.Crawl], error) {
+	if run, err := s.RunOfKey(ctx, caller, in.ID); run != nil {
+		return run, err
+	}
 	schedule, err := s.Schedule(ctx, caller, in.ID)
 	if err == nil {
 		err = s.cfg.AdminRules.CheckScheduling(ctx, caller, in.ID)
@@ -174,7 +174,19 @@ func (s *Service) RunNow(ctx context.Context, caller httpapi.Caller, tenant, sch
 	if err != nil {
 		return nil, err
 	}
-	run, err := s.Answer(s.cfg.Catalog.At(ledger.Latest).Crawl(ctx, id))
+	return s.madeRun(ctx, caller, id)
+}
+
+// RunOfKey returns the run that an earlier RunNow with the caller's key has made of a schedule. It returns nil if there is none.
+func (s *Service) RunOfKey(ctx context.Context, caller httpapi.Caller, schedule string) (*httpapi.Created[api.Crawl], error) {
+	if id := s.cfg.Ledger.RunOfKey(caller.Call, schedule, caller.Key); id != "" {
+		return s.madeRun(ctx, caller, id)
+	}
+	return nil, nil
+}
+
+func (s *Service) madeRun(ctx context.Context, caller httpapi.Caller, id string) (*httpapi.Created[api.Crawl], error) {
+	run, err := s.Answer(s.cfg.Owned.Crawl(ctx, caller, id))
 	if errors.Is(err, ledger.ErrNoCrawl) {
 		err = ledger.ErrKeyOfDeleted
 	}

@@ -5,6 +5,7 @@ package crawls
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -48,11 +49,10 @@ func (s *Service) addSeedRoutes(r *httpapi.Router) {
 		Upload:  &huma.RequestBody{Content: map[string]*huma.MediaType{"text/plain": text}},
 		Summary: "Upload a list of seeds, which crawls can name for a week"}, s.createSeedList)
 	httpapi.Add(r, httpapi.Route{ID: "preview-seed-list", Method: http.MethodPost, Path: "/v1/seed-lists/preview", Access: httpapi.Curator,
-		Shows:   httpapi.ShowsTopic(rules.TopicSeedLists),
-		Upload:  &huma.RequestBody{Content: map[string]*huma.MediaType{"text/plain": text}},
-		Summary: "See how a text of seeds is read, without storing it"}, s.previewSeedList)
+		ChangesNothing: true,
+		Upload:         &huma.RequestBody{Content: map[string]*huma.MediaType{"text/plain": text}},
+		Summary:        "See how a text of seeds is read, without storing it"}, s.previewSeedList)
 	httpapi.Add(r, httpapi.Route{ID: "list-seed-lists", Method: http.MethodGet, Path: "/v1/seed-lists", Access: httpapi.Reader,
-		Shows:   httpapi.ShowsTopic(rules.TopicSeedLists),
 		Summary: "List your seed lists"}, s.listSeedLists)
 	httpapi.Add(r, httpapi.Route{ID: "delete-seed-list", Method: http.MethodDelete, Path: "/v1/seed-lists/{id}", Access: httpapi.Curator,
 		Summary: "Delete a seed list, which takes an admin unless you uploaded it. Crawls that have named it still get all its seeds"}, s.deleteSeedList)
@@ -67,6 +67,8 @@ type SeedUpload struct {
 	Format seedfile.Format `query:"format" enum:"list,table" doc:"Needed only for a text that can be read both ways. In a list, commas, semicolons and bars belong to the URLs. In a table, they part columns."`
 }
 
+var errKeyOfDeletedList = fmt.Errorf("%w: this Idempotency-Key made a list that has since been deleted; use a new key for a new one", ledger.ErrNoSeedList)
+
 func (s *Service) createSeedList(ctx context.Context, caller httpapi.Caller, in *SeedUpload) (*httpapi.Reply[api.SeedList], error) {
 	defer in.Drain()
 	digest := sha256.New()
@@ -77,10 +79,12 @@ func (s *Service) createSeedList(ctx context.Context, caller httpapi.Caller, in 
 	}
 	list, err := s.CreateSeedList(ctx, caller, in.Format.Mark(io.TeeReader(&in.Upload, digest)))
 	stored()
-	if errors.Is(err, ledger.ErrRefused) && caller.Key != "" { // The first try may have taken the room.
+	if err != nil && caller.Key != "" { // The first try may have taken the room, or have found the store well.
 		_, _ = io.Copy(digest, &in.Upload) // A text that breaks off has another digest.
-		if id, record := s.cfg.Ledger.SeedLists.OfKey(caller.Tenant, caller.Key+string(digest.Sum(nil))); record != nil {
+		if id, record := s.cfg.Ledger.SeedLists.OfKey(caller.Call, caller.Tenant, caller.Key+string(digest.Sum(nil))); record != nil {
 			return httpapi.ReplyWith(describeSeedList(id, record), nil)
+		} else if id != "" {
+			err = errKeyOfDeletedList
 		}
 	}
 	if err != nil || caller.Key == "" {
@@ -91,7 +95,7 @@ func (s *Service) createSeedList(ctx context.Context, caller httpapi.Caller, in 
 	defer cancel()
 	id, record, err := s.cfg.Ledger.SeedLists.First(ctx, caller.Call, caller.Tenant, list.ID, caller.Key+string(digest.Sum(nil)))
 	if err == nil && record.GetExpires() == 0 {
-		err = fmt.Errorf("%w: this Idempotency-Key made a list that has since been deleted; use a new key for a new one", ledger.ErrNoSeedList)
+		err = errKeyOfDeletedList
 	}
 	list.ID, list.ExpiresAt = id, httpapi.TimeOf(record.GetExpires())
 	return httpapi.ReplyWith(list, err)
@@ -282,18 +286,18 @@ func (s *Service) AddSeeds(ctx context.Context, caller httpapi.Caller, id string
 	named := list
 	ended := crawl.State(c.Record.State).Ended()
 	var notes []string
-	var refusal error // The first try may have taken the room.
+	var refusal error // The first try may have taken the room, or have found the store well.
 	if list == "" && !ended {
 		stored, err := s.storeSeeds(ctx, caller.Call, c.Record.Tenant, text, uploadTimeout)
 		if refusal = err; err == nil {
 			defer s.closeSeedList(ctx, stored.ID)
-		} else if !errors.Is(err, ledger.ErrRefused) {
+		} else if caller.Key == "" {
 			return api.Crawl{}, err
 		}
 		list, notes = stored.ID, stored.Notes
 	}
 	if _, err := io.Copy(io.Discard, text); err != nil {
-		return api.Crawl{}, err
+		return api.Crawl{}, cmp.Or(refusal, err)
 	}
 	if caller.Key != "" { // See Caller.asking.
 		caller.Key = string(content.Sum([]byte(caller.Key)))

@@ -22,14 +22,13 @@ import (
 
 func (s *Service) addWatchRoutes(r *httpapi.Router) {
 	httpapi.Add(r, httpapi.Route{ID: "get-history", Method: http.MethodGet, Path: "/v1/crawls/{id}/history", Access: httpapi.Reader,
-		Shows:   httpapi.ShowsTopic(rules.TopicCrawls),
 		Summary: "Show a running crawl's speed, and its share against what it got, over time"}, s.history)
 	httpapi.Add(r, httpapi.Route{ID: "preview-exclusion", Method: http.MethodPost, Path: "/v1/crawls/{id}/exclusion-preview", Access: httpapi.Curator,
-		Shows: httpapi.ShowsTopic(rules.TopicCrawls), Work: httpapi.Preview,
+		ChangesNothing: true, Work: httpapi.Preview,
 		Summary: "Show what a pattern would remove from the queue. It changes nothing"}, s.previewExclusion)
 	httpapi.Add(r, httpapi.Route{ID: "get-promises", Method: http.MethodGet, Path: "/v1/cluster/promises", Access: httpapi.Operator,
-		Shows: httpapi.ShowsEverything, InOutage: httpapi.GoesOn,
-		Summary: "Show shares against what crawls got, start times, and recoveries"}, s.promises)
+		InOutage: httpapi.GoesOn,
+		Summary:  "Show shares against what crawls got, start times, and recoveries"}, s.promises)
 }
 
 func (s *Service) history(ctx context.Context, caller httpapi.Caller, in *httpapi.CrawlPath) (*httpapi.Reply[api.History], error) {

@@ -62,14 +62,13 @@ func TestCallersOfAnyAuthenticatorAreAuthorizedAlike(t *testing.T) {
 	}
 }
 
-func TestARouteMustSayWhoMayCallItAndWhatItShows(t *testing.T) {
+func TestARouteMustSayWhoMayCallIt(t *testing.T) {
 	for name, c := range map[string]struct {
 		route  Route
 		panics bool
 	}{
-		"both":      {Route{Access: Reader, Shows: ShowsEverything}, false},
-		"no access": {Route{Shows: ShowsEverything}, true},
-		"no shows":  {Route{Access: Reader}, true},
+		"access":    {Route{Access: Reader}, false},
+		"no access": {Route{}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			defer func() {

@@ -23,7 +23,7 @@ type admission struct {
 	key     string // its Idempotency-Key
 	path    string // as it was sent, without its query
 	conn    *conn
-	shown   rules.Shown                    // by its answer, if it changes nothing
+	shown   func() rules.Shown             // by its answer
 	lapsed  error                          // of checkContact, if its route goes on in an outage
 	waited  time.Duration                  // for its turn
 	decoded func()                         // says that its body is, or will never be; it may be called twice
@@ -58,9 +58,7 @@ func (router *Router) admit(rt Route) func(huma.Context, func(huma.Context)) {
 			return
 		}
 		admitted := admission{caller: caller, key: r.Header.Get(keyHeader), path: r.URL.EscapedPath(), conn: connOf(r), leave: func() {}, pay: func(time.Duration) error { return nil }}
-		if admitted.lapsed = lapsed; !rt.changes() && !(rt.InOutage == GoesOn && caller.Operator) {
-			admitted.shown = rt.Shows(r, caller)
-		}
+		admitted.lapsed, admitted.shown = lapsed, func() rules.Shown { return router.shownBy(r, rt, caller) }
 		if !caller.Operator {
 			limiter := router.cfg.Limiters.of(caller.Tenant, rt.kind())
 			if caller.ByLink {

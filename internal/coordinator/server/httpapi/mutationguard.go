@@ -3,6 +3,7 @@ package httpapi
 // The mutation guard wraps the handler of every route that may change something. It has the change's own transaction check
 // the caller's token, the role and the idempotency key, and write its row of the audit trail.
 // A change takes effect at once, but the guard reports success only when the store has it.
+// If the store has the change, but lacks a later one that the answer may show, the answer leaves that out (partial.go).
 
 import (
 	"cmp"
@@ -19,6 +20,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
 
 const keyHeader, maxKeyLength = "Idempotency-Key", 256
@@ -40,7 +42,7 @@ func guardMutation[I, O any](router *Router, rt Route, handler func(context.Cont
 		if len([]rune(key)) > maxKeyLength {
 			return nil, Invalid("header."+keyHeader, "it may have %d characters", maxKeyLength)
 		}
-		if request.OnlyIfRefused = rt.Key == KeptByHandler; request.OnlyIfRefused {
+		if rt.Key == KeptByHandler {
 			caller.Key = key
 		}
 		if key != "" && rt.guardNotesKey() { // It includes what is asked for, so that a key which is used again by mistake loses no change.
@@ -51,35 +53,56 @@ func guardMutation[I, O any](router *Router, rt Route, handler func(context.Cont
 			request.Key = rt.ID + "\x00" + key + "\x00" + string(asked)
 		}
 		caller.Call = ledger.NewCall(request)
-		out, err := handler(ctx, caller, in)
-		err = router.cfg.Problems.UnlessDeleted(ctx, caller, in, err)
-		noted := false
-		if request.Key != "" && isRefusal(err) {
-			changed, failure := router.cfg.Ledger.NoteRefusal(ctx, caller.Call, Status(err) == http.StatusConflict)
-			if _, hasBody := any(out).(result); failure != nil || changed && !hasBody {
-				out, err = nil, failure
-			}
-			noted = !changed
-		}
+		out, noted, err := decide(ctx, router, caller, in, request.Key != "", handler)
 		admitted.leave() // or the tenant's next crawls would wait for the store before they start
-		if err = router.confirmAnswer(ctx, caller.Call, noted, out, err); admitted.lapsed != nil && router.checkContact() != nil {
-			return nil, withoutState(err)
-		} else if err != nil {
-			return out, err
+		if err == nil {
+			err = router.confirmSuccess(ctx, caller, out, admitted.shown, int(request.Deed.Status))
+		} else if isRefusal(err) {
+			err = cmp.Or(router.doubtRefusal(ctx, caller.Call, noted, admitted.shown, err), err)
 		}
-		return out, router.recount(ctx, caller, out)
+		if admitted.lapsed != nil && router.checkContact() != nil {
+			return nil, withoutState(err)
+		}
+		return out, err
 	}
+}
+
+// decide looks up a call's key, and runs its handler unless that settles the answer. It reports whether a refusal is noted under the key.
+func decide[I, O any](ctx context.Context, router *Router, caller Caller, in *I, keyed bool, handler func(context.Context, Caller, *I) (*O, error)) (out *O, noted bool, err error) {
+	_, hasBody := any(out).(result)
+	run := func() (*O, error) {
+		if caller.Call.IsRepeat() && !hasBody {
+			return nil, nil
+		}
+		out, err := handler(ctx, caller, in)
+		return out, router.cfg.Problems.UnlessDeleted(ctx, caller, in, err)
+	}
+	beginning, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	if err := router.cfg.Ledger.Begin(beginning, caller.Call); err != nil {
+		return nil, true, err
+	}
+	wasRepeat := caller.Call.IsRepeat()
+	if out, err = run(); !keyed || wasRepeat || !isRefusal(err) {
+		return out, false, err
+	}
+	changed, failure := router.cfg.Ledger.NoteRefusal(ctx, caller.Call, Status(err) == http.StatusConflict)
+	if failure != nil || !changed {
+		return nil, true, cmp.Or(failure, err)
+	}
+	out, err = run() // Another try has landed since the key was looked up.
+	return out, false, err
 }
 
 // withoutState turns the outcome of a change into one that shows nothing of the ledger, which may no longer be the cluster's.
 func withoutState(err error) error {
-	if _, inForce := errors.AsType[*unconfirmed](err); inForce || err == nil {
+	if err == nil || errors.As(err, new(*unconfirmed)) || errors.As(err, new(*partial)) {
 		return newUnconfirmed(nil)
 	}
 	return errLapsed
 }
 
-// guardNotesKey reports whether the mutation guard notes its key, if only when it is refused. A late call that only makes or adds something undoes nothing.
+// guardNotesKey reports whether the mutation guard notes its key. A late call that only makes or adds something undoes nothing.
 func (rt Route) guardNotesKey() bool {
 	return rt.Key != NotKept && (rt.Key != KeptByHandler || rt.Status != http.StatusCreated && rt.Upload == nil)
 }
@@ -98,29 +121,52 @@ func (a admission) patience(rt Route) time.Duration {
 	return min(a.waited, maxWait) + CallTimeout
 }
 
-// confirmAnswer returns a handler's error, or another if the answer rests on something that the store lacks.
-// A refusal that has been noted rests on that note, and any other on everyone's changes.
-func (router *Router) confirmAnswer(ctx context.Context, call *ledger.Call, noted bool, out any, err error) error {
+// confirmSuccess returns nil if the store has a call's change, and all else that its answer may show.
+func (router *Router) confirmSuccess(ctx context.Context, caller Caller, out any, shownBy func() rules.Shown, status int) error {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
-	if err == nil {
-		if err = router.cfg.Ledger.Confirm(ctx, call); errors.Is(err, ledger.ErrUnconfirmed) {
-			return newUnconfirmed(out)
-		}
+	began := time.Now()
+	if err := router.cfg.Ledger.Confirm(ctx, caller.Call); errors.Is(err, ledger.ErrUnconfirmed) {
+		return newUnconfirmed(out)
+	} else if err != nil {
 		return err
 	}
-	if !isRefusal(err) {
+	answer, hasBody := out.(result)
+	if !hasBody {
+		return nil
+	}
+	if err := router.recount(ctx, caller, out); err != nil {
 		return err
 	}
-	basis := call
-	if !noted {
-		basis = ledger.Tidying()
+	var shown rules.Shown
+	switch _, body := answer.PathAndBody(); body := body.(type) {
+	case api.Token, api.Credentials, api.SeedList, api.SiteImport: // No later change alters these.
+		return nil
+	case api.Crawl:
+		shown = rules.Shown{Tenant: body.Tenant, Subjects: OneCrawl.subjects(body.ID)}
+	default:
+		shown = shownBy()
 	}
-	doubt := cmp.Or(router.cfg.Ledger.Confirm(ctx, basis), router.cfg.Ledger.CheckSameGroup(call))
-	if !errors.Is(doubt, ledger.ErrUnconfirmed) {
-		return cmp.Or(doubt, err)
+	err := router.cfg.Ledger.ConfirmShown(ctx, caller.Call, shown, began)
+	if errors.Is(err, ledger.ErrUnconfirmed) {
+		return newPartial(answer, status)
 	}
-	return fmt.Errorf("%w: the store lacks the latest changes, so this refusal is not final: %v", ErrUnavailable, err)
+	return err
+}
+
+// doubtRefusal returns an error if a refusal is not final. One that has been noted rests on that note, and any other on its tenant's changes.
+func (router *Router) doubtRefusal(ctx context.Context, call *ledger.Call, noted bool, shownBy func() rules.Shown, refusal error) (doubt error) {
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	if noted {
+		doubt = router.cfg.Ledger.Confirm(ctx, call)
+	} else {
+		doubt = router.cfg.Ledger.ConfirmShown(ctx, call, shownBy(), time.Now())
+	}
+	if errors.Is(doubt, ledger.ErrUnconfirmed) {
+		return fmt.Errorf("%w: the store lacks the latest changes, so this refusal is not final: %v", ErrUnavailable, refusal)
+	}
+	return doubt
 }
 
 // recount describes a cancelled crawl again once the store has its last pages, since its user takes those counts for final.

@@ -1,14 +1,14 @@
 package httpapi
 
-// Every route that changes nothing is served through this file. If its answer shows a user's change that the store lacks, the
-// answer waits for the store, and is then a 503 like that change's own. Changes that the answer does not show never delay it.
+// Every route that changes nothing is served through this file. While the store lacks any change of the caller's tenant, the
+// answer waits for the store, and is then a 503 like that change's own. Other tenants' changes never delay it.
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -17,46 +17,48 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
 
-// Shows says which of the users' changes a read's answer may show. When in doubt, use ShowsEverything:
-// a read that names too much only waits more often, but one that names too little can show a change that is then lost.
-type Shows func(r *http.Request, caller Caller) rules.Shown
+// A Narrowing lets a read wait only for the changes to some topics, and for those to access. Of the first topic it shows
+// only the thing that its path names. It is for a crawl's status, downloads and replay, which users need while the store is full.
+// A Narrowing that names too little shows changes that can be lost, which TestNoAnswerShowsAChangeThatTheStoreLacks looks for.
+type Narrowing int
 
-// ShowsTopic is for a read of the one thing that {id} or {name} names in its path, or else of all things of a topic.
-// If the answer also counts or names things of other topics, those follow.
-func ShowsTopic(topic rules.Topic, others ...rules.Topic) Shows {
-	return func(r *http.Request, caller Caller) rules.Shown {
-		subjects := []rules.Subject{{Topic: topic, Name: r.PathValue("id") + r.PathValue("name")}}
-		for _, other := range others {
-			subjects = append(subjects, rules.Subject{Topic: other})
-		}
-		return rules.Shown{Tenant: tenantShown(r, caller), Subjects: subjects}
+// The narrowings. The zero one narrows nothing.
+const (
+	OneCrawl      Narrowing = iota + 1 // its state, settings and labels
+	OneArchive                         // only a crawl's records
+	SealedFiles                        // of all crawls, with their names
+	OneCollection                      // its captures
+)
+
+// subjects takes the id or name of the thing.
+func (n Narrowing) subjects(name string) []rules.Subject {
+	access := rules.Subject{Topic: rules.TopicAccess}
+	switch n {
+	case OneCrawl:
+		return []rules.Subject{access, {Topic: rules.TopicCrawls, Name: name}}
+	case OneArchive:
+		return []rules.Subject{access, {Topic: rules.TopicArchives, Name: name}}
+	case SealedFiles:
+		return []rules.Subject{access, {Topic: rules.TopicArchives}, {Topic: rules.TopicNames}}
+	case OneCollection:
+		return []rules.Subject{access, {Topic: rules.TopicCollections, Name: name}, {Topic: rules.TopicPublic}}
 	}
+	return nil
 }
 
-// ShowsAccount is for a read of tenants, or of the one that {name} names. Such an answer also counts their crawls and bytes.
-func ShowsAccount(r *http.Request, caller Caller) rules.Shown {
-	return rules.Shown{
-		Tenant:   cmp.Or(r.PathValue("name"), tenantShown(r, caller)),
-		Subjects: []rules.Subject{{Topic: rules.TopicTenants}, {Topic: rules.TopicCrawls}, {Topic: rules.TopicTokens}, {Topic: rules.TopicSeedLists}},
-	}
-}
-
-// ShowsEverything is for a read that may show any change to what the caller can see.
-func ShowsEverything(r *http.Request, caller Caller) rules.Shown {
-	return rules.Shown{Tenant: tenantShown(r, caller), Subjects: []rules.Subject{{}}}
-}
-
-func tenantShown(r *http.Request, caller Caller) string {
-	return caller.ListsFor(r.URL.Query().Get("tenant"))
-}
-
-// narrow returns what a read shows, given that the operator's read of one crawl shows no more than its tenant's would.
-func (router *Router) narrow(ctx context.Context, caller Caller, shown rules.Shown) rules.Shown {
-	if shown.Tenant != "" || len(shown.Subjects) != 1 || router.cfg.TenantOf == nil {
-		return shown
-	}
-	if s := shown.Subjects[0]; s.Name != "" && (s.Topic == rules.TopicCrawls || s.Topic == rules.TopicArchives) {
-		shown.Tenant = router.cfg.TenantOf(ctx, caller, s.Name)
+// shownBy returns the changes that the answer to a request may show. Those of the operator are all tenants', unless the request names one.
+func (router *Router) shownBy(r *http.Request, rt Route, caller Caller) rules.Shown {
+	id, name := r.PathValue("id"), r.PathValue("name")
+	shown := rules.Shown{Tenant: caller.ListsFor(r.URL.Query().Get("tenant")), Subjects: rt.Narrow.subjects(id + name)}
+	isUnder := func(folder string) bool { return strings.HasPrefix(rt.Path, folder) }
+	switch {
+	case !caller.Operator:
+	case isUnder("/v1/tenants/{name}"):
+		shown.Tenant = name
+	case isUnder("/v1/hosts"):
+		shown.Tenant = api.OperatorTenant
+	case isUnder("/v1/crawls/{id}"), isUnder("/v1/imports/{id}"), isUnder(WASAPIPath + "/{id}"):
+		shown.Tenant = router.cfg.TenantOf(r.Context(), caller, id)
 	}
 	return shown
 }
@@ -96,7 +98,7 @@ func confirmedRead[I, O any](router *Router, rt Route, handler func(context.Cont
 	_, streams := any(new(O)).(*huma.StreamResponse)
 	once := func(ctx context.Context, caller Caller, in *I) (*O, error) {
 		admitted := ctx.Value(admissionKey{}).(admission)
-		pending := &pendingRead{leave: admitted.leave, read: ledger.BeginRead(router.cfg.Ledger, router.narrow(ctx, caller, admitted.shown))}
+		pending := &pendingRead{leave: admitted.leave, read: ledger.BeginRead(router.cfg.Ledger, admitted.shown())}
 		confirm := func(out any, beforeWaiting func()) error {
 			err := pending.confirm(ctx, beforeWaiting)
 			if errors.Is(err, ledger.ErrUnconfirmed) {
@@ -125,6 +127,9 @@ func confirmedRead[I, O any](router *Router, rt Route, handler func(context.Cont
 		return out, err
 	}
 	return func(ctx context.Context, caller Caller, in *I) (*O, error) {
+		if rt.InOutage == GoesOn && caller.Operator {
+			return handler(ctx, caller, in)
+		}
 		out, err := once(ctx, caller, in)
 		if errors.Is(err, ledger.ErrBootstrapped) && rt.Upload == nil {
 			return once(ctx, caller, in)

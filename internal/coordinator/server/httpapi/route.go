@@ -14,15 +14,17 @@ import (
 // WASAPIPath is the root of the routes whose clients may wait to be asked for a password.
 const WASAPIPath = "/wasapi/v1/webdata"
 
-// A Route is one operation, and the terms on which it runs. It is a read if it has Shows, and otherwise a change.
-// The zero value of each property from Accepts on is the usual one.
+// A Route is one operation, and the terms on which it runs. It is a change unless it is a GET, or says that it changes nothing.
+// The zero value of each property but Access is the usual one, and is safe.
 type Route struct {
 	ID, Method, Path, Summary string
 	Details                   string // for OpenAPI: what is too long for a field's tag
 	Status                    int    // of success; zero: 200, or 204 without a body
 
 	Access Access // required
-	Shows  Shows  // required for a GET that needs a token, and for any other call that changes nothing
+
+	ChangesNothing bool      // although it is no GET
+	Narrow         Narrowing // for a read that must not wait for all of its tenant's changes
 
 	Accepts  Proofs
 	Work     Work
@@ -56,9 +58,11 @@ const (
 type KeyKeeper int
 
 const (
-	// KeptByGuard leaves the key to the mutation guard. The handler need do nothing.
+	// KeptByGuard leaves the key to the mutation guard. The handler of a repeat runs only if the answer has a body, and its transactions do nothing.
 	KeptByGuard KeyKeeper = iota
 	// KeptByHandler gives the handler the key as Caller.Key. Its transaction must store the key with what it makes or changes.
+	// A handler that makes something or reads an Upload must look the key up before any step that could fail, as with Ledger.CrawlOfKey.
+	// For the other routes the guard keeps the key as well.
 	KeptByHandler
 	// NotKept is for a change that a repeat cannot undo, and whose steps a repeat must finish, such as a cancel.
 	NotKept
@@ -76,7 +80,7 @@ const (
 )
 
 // changes reports whether the route may change something.
-func (rt Route) changes() bool { return rt.Method != http.MethodGet && rt.Shows == nil }
+func (rt Route) changes() bool { return rt.Method != http.MethodGet && !rt.ChangesNothing }
 
 // isTimed reports whether its calls have CallTimeout.
 func (rt Route) isTimed() bool {
@@ -84,7 +88,7 @@ func (rt Route) isTimed() bool {
 }
 
 // Add serves a route with a handler, whose errors Problems turns into answers.
-// It panics if the route does not say who may call it, or what it shows.
+// It panics if the route does not say who may call it.
 func Add[I, O any](router *Router, rt Route, handler func(context.Context, Caller, *I) (*O, error)) {
 	op := huma.Operation{
 		OperationID:     rt.ID,
@@ -109,10 +113,8 @@ func Add[I, O any](router *Router, rt Route, handler func(context.Context, Calle
 	}
 	if rt.changes() {
 		op.Parameters, handler = []*huma.Param{keyParameter()}, guardMutation(router, rt, handler)
-	} else if rt.Shows != nil {
-		handler = confirmedRead(router, rt, handler)
 	} else if rt.Access != Anyone {
-		panic("the route " + rt.ID + " does not say what it shows")
+		handler = confirmedRead(router, rt, handler)
 	}
 	rt.Access.document(&op)
 	huma.Register(router.routes, op, func(ctx context.Context, in *I) (*O, error) {
@@ -129,7 +131,9 @@ func Add[I, O any](router *Router, rt Route, handler func(context.Context, Calle
 			admitted.decoded()
 		}
 		out, err := handler(ctx, admitted.caller, in)
-		if p, ok := errors.AsType[*unconfirmed](err); ok {
+		if answer, ok := errors.AsType[*partial](err); ok {
+			return nil, huma.ErrorWithHeaders(answer, answer.header)
+		} else if p, ok := errors.AsType[*unconfirmed](err); ok {
 			return nil, huma.ErrorWithHeaders(p, adviceFor(p.Status))
 		} else if err != nil {
 			p := router.cfg.Problems.For(rt.ID, router.cfg.Problems.UnlessDeleted(ctx, admitted.caller, in, err))

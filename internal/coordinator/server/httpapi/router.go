@@ -55,7 +55,7 @@ type Config struct {
 	Authenticator Authenticator
 	Limiters      *Limiters
 	Problems      Problems
-	// TenantOf returns the tenant of one of the caller's crawls, or "" if it cannot tell. It may be nil.
+	// TenantOf returns the tenant of one of the caller's crawls, or "" if it cannot tell.
 	TenantOf func(ctx context.Context, caller Caller, id string) string
 	// Crawls describes a cancelled crawl again, once its counts are final.
 	Crawls interface {

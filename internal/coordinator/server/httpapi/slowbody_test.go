@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"strings"
@@ -14,12 +15,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/harborlight/fairshare/internal/coordinator/server"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
 )
 
 func TestLargestBodyMayComeOverASlowLine(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		listener := make(pipes)
-		serving := &http.Server{Handler: server.New(server.Config{Secret: "secret"}).Handler(prometheus.NewRegistry())}
+		l, listener := ledger.New(ledger.Config{Log: slog.New(slog.DiscardHandler)}), make(pipes)
+		go l.Run(t.Context(), ledgertest.NewCluster().Client(0))
+		serving := &http.Server{Handler: server.New(server.Config{Ledger: l, Secret: "secret"}).Handler(prometheus.NewRegistry())}
 		go serving.Serve(listener)
 		defer serving.Close()
 		ours, theirs := net.Pipe()

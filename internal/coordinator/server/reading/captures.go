@@ -22,11 +22,10 @@ import (
 
 func (s *Service) addCaptureRoutes(r *httpapi.Router) {
 	httpapi.Add(r, httpapi.Route{ID: "lookup-collection-cdx", Access: httpapi.Reader, Method: http.MethodGet, Path: "/v1/collections/{name}/cdx", Replies: cdxReplies(r),
-		Shows: httpapi.ShowsTopic(rules.TopicCollections), Accepts: httpapi.Password,
+		Narrow: httpapi.OneCollection, Accepts: httpapi.Password,
 		Summary: "Find every capture of a URL in a collection's ended crawls, as pywb's CDX server does",
 		Details: "A line's filename begins with the id of its crawl, whose /warc?name=FILENAME serves the record by Range."}, s.lookUpInCollection)
 	httpapi.Add(r, httpapi.Route{ID: "search-pages", Access: httpapi.Reader, Method: http.MethodGet, Path: "/v1/collections/{name}/pages",
-		Shows:   httpapi.ShowsTopic(rules.TopicCollections),
 		Summary: "Find a collection's pages by words in their titles and URLs, newest first"}, s.searchPages)
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive/cdx"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
-	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
 
 const jsonLinesType = "text/x-ndjson" // as pywb has it
@@ -24,7 +23,7 @@ func cdxReplies(r *httpapi.Router) map[string]*huma.Response {
 
 func (s *Service) addCDXRoute(r *httpapi.Router) {
 	httpapi.Add(r, httpapi.Route{ID: "lookup-cdx", Method: http.MethodGet, Path: "/v1/crawls/{id}/cdx", Access: httpapi.Reader, Replies: cdxReplies(r),
-		Shows: httpapi.ShowsTopic(rules.TopicArchives), Work: httpapi.Download, Accepts: httpapi.SignedLink | httpapi.Password | httpapi.ReadToken,
+		Narrow: httpapi.OneArchive, Work: httpapi.Download, Accepts: httpapi.SignedLink | httpapi.Password | httpapi.ReadToken,
 		Summary: "Find a URL's records, as pywb's CDX server does",
 		Details: "The answer is lines of the CDXJ, or none. Each gives the offset and length of a record, which /warc serves by Range."}, s.lookUp)
 }

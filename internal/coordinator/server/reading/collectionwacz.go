@@ -13,7 +13,6 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/export"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
-	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/search"
 	"github.com/harborlight/fairshare/internal/web/embeds"
 )
@@ -22,12 +21,12 @@ const waczType = "application/wacz"
 
 func (s *Service) addCollectionWACZRoute(r *httpapi.Router) {
 	httpapi.Add(r, httpapi.Route{ID: "download-collection", Method: http.MethodGet, Path: "/v1/collections/{name}/wacz", Access: httpapi.Reader,
-		Shows: httpapi.ShowsTopic(rules.TopicCollections, rules.TopicPublic), Work: httpapi.Download, Accepts: httpapi.SignedLink, Replies: outputReplies(r, waczType, nil),
+		Narrow: httpapi.OneCollection, Work: httpapi.Download, Accepts: httpapi.SignedLink, Replies: outputReplies(r, waczType, nil),
 		Summary: "Download a collection's ended crawls, or one site or some dates of those, as one WACZ that stands alone",
 		Details: "It has the embeds of the chosen pages and the originals of their revisits, whatever their hosts and dates. Blocked captures are left out. " +
 			"Withheld crawls are not. To resume, send Range with the ETag as If-Range. Any coordinator goes on for as long as the download would have the same captures."}, s.downloadCollection)
 	httpapi.Add(r, httpapi.Route{ID: "create-collection-download-link", Method: http.MethodPost, Path: "/v1/collections/{name}/download-link", Access: httpapi.Reader,
-		Shows:   httpapi.ShowsTopic(rules.TopicCollections),
+		ChangesNothing: true, Narrow: httpapi.OneCollection,
 		Summary: "Make a link that downloads a collection without a token for 15 minutes",
 		Details: "Whoever has the link can change its site and its dates, and so download all of the collection."}, s.createCollectionLink)
 }

@@ -19,7 +19,6 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/ledger"
-	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
 
 // maxStall is how long a client may read nothing before its download is cut, to
@@ -32,11 +31,11 @@ const resuming = "To resume, send Range with the ETag as If-Range. Any coordinat
 
 func (s *Service) addDownloadRoutes(r *httpapi.Router) {
 	httpapi.Add(r, httpapi.Route{ID: "download-warc", Method: http.MethodGet, Path: "/v1/crawls/{id}/warc", Access: httpapi.Reader,
-		Shows: httpapi.ShowsTopic(rules.TopicArchives), Work: httpapi.Download, Accepts: httpapi.SignedLink | httpapi.Password | httpapi.ReadToken,
+		Narrow: httpapi.OneArchive, Work: httpapi.Download, Accepts: httpapi.SignedLink | httpapi.Password | httpapi.ReadToken,
 		Summary: "Download all that is saved so far as one .warc.gz, which only ever grows at its end",
 		Details: resuming + " Version and Prefer apply only with originals.", Replies: outputReplies(r, warcType, nil)}, s.downloadWARC)
 	httpapi.Add(r, httpapi.Route{ID: "create-download-link", Method: http.MethodPost, Path: "/v1/crawls/{id}/download-link", Access: httpapi.Reader,
-		Shows:   httpapi.ShowsTopic(rules.TopicArchives),
+		ChangesNothing: true, Narrow: httpapi.OneArchive,
 		Summary: "Make a link that downloads the archive, or another output, without a token for 15 minutes"}, s.createDownloadLink)
 }
 

@@ -19,7 +19,6 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/ledger"
-	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store/imported"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -28,13 +27,12 @@ const opaqueType = "application/octet-stream"
 
 func (s *Service) addImportFileRoutes(r *httpapi.Router) {
 	httpapi.Add(r, httpapi.Route{ID: "list-import-files", Method: http.MethodGet, Path: "/v1/imports/{id}/files", Access: httpapi.Reader,
-		Shows:   httpapi.ShowsTopic(rules.TopicCrawls),
 		Summary: "List an import's files, and what became of each"}, s.listImportFiles)
 	httpapi.Add(r, httpapi.Route{ID: "download-import-file", Method: http.MethodGet, Path: "/v1/imports/{id}/files/{number}", Access: httpapi.Reader,
-		Shows: httpapi.ShowsTopic(rules.TopicCrawls), Work: httpapi.Download, Accepts: httpapi.SignedLink,
+		Narrow: httpapi.OneCrawl, Work: httpapi.Download, Accepts: httpapi.SignedLink,
 		Summary: "Download an imported file, byte for byte as it came", Replies: downloadReplies(r, opaqueType, nil)}, s.downloadImportFile)
 	httpapi.Add(r, httpapi.Route{ID: "create-import-file-link", Method: http.MethodPost, Path: "/v1/imports/{id}/files/{number}/download-link", Access: httpapi.Reader,
-		Shows:   httpapi.ShowsTopic(rules.TopicCrawls),
+		ChangesNothing: true, Narrow: httpapi.OneCrawl,
 		Summary: "Make a link that downloads an imported file without a token for 15 minutes"}, s.linkToImportFile)
 }
 

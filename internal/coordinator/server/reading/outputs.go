@@ -19,7 +19,6 @@ import (
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/export"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
-	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
 
 // summaryWait is how long a poll waits for an archive from an older release to be
@@ -52,7 +51,6 @@ func (s *Service) addOutputRoutes(r *httpapi.Router) {
 	httpapi.Add(r, report, s.report)
 	s.addSeedsRoute(r)
 	httpapi.Add(r, httpapi.Route{ID: "get-activity", Method: http.MethodGet, Path: "/v1/crawls/{id}/activity", Access: httpapi.Reader,
-		Shows:   httpapi.ShowsTopic(rules.TopicCrawls),
 		Summary: "Show the latest URLs, errors and busiest hosts. It is cheap to poll at any size"}, s.activity)
 }
 
@@ -63,7 +61,7 @@ func reportOutput() output {
 
 func (o output) route(replies map[string]*huma.Response) httpapi.Route {
 	return httpapi.Route{ID: "download-" + string(o.format), Method: http.MethodGet, Path: "/v1/crawls/{id}/" + string(o.format), Access: httpapi.Reader,
-		Shows: httpapi.ShowsTopic(rules.TopicCrawls), Work: httpapi.Download, Accepts: httpapi.SignedLink,
+		Narrow: httpapi.OneCrawl, Work: httpapi.Download, Accepts: httpapi.SignedLink,
 		Summary: o.summary, Replies: replies,
 		Details: resuming + " A reader that makes many requests while the crawl runs needs ?version=, the number that begins the ETag."}
 }

@@ -8,13 +8,12 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/archive/export"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
-	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/web/embeds"
 )
 
 func (s *Service) addProblemsRoute(r *httpapi.Router) {
 	httpapi.Add(r, httpapi.Route{ID: "list-problems", Method: http.MethodGet, Path: "/v1/crawls/{id}/problems", Access: httpapi.Reader,
-		Shows: httpapi.ShowsTopic(rules.TopicCrawls), Work: httpapi.Download,
+		Narrow: httpapi.OneCrawl, Work: httpapi.Download,
 		Summary: "List the files that a crawl has failed to save, by the number of pages that they spoil",
 		Details: "A retry's list has what it and the crawls before it still lack. The first call reads the pages again, which may take a while."}, s.listProblems)
 }

@@ -23,7 +23,7 @@ import (
 
 func (s *Service) addReadTokenRoute(r *httpapi.Router) {
 	httpapi.Add(r, httpapi.Route{ID: "create-read-token", Method: http.MethodPost, Path: "/v1/crawls/{id}/read-token", Access: httpapi.Reader,
-		Shows:   httpapi.ShowsTopic(rules.TopicArchives),
+		ChangesNothing: true, Narrow: httpapi.OneArchive,
 		Summary: "Make a token for pywb, which can only read this crawl's /cdx and /warc",
 		Details: "It lasts until the tenant's own token changes."}, s.createReadToken)
 }

@@ -11,16 +11,15 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/ledger"
-	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
 
 func (s *Service) addReplayRoutes(r *httpapi.Router) {
 	httpapi.Add(r, httpapi.Route{ID: "create-replay-link", Method: http.MethodPost, Path: "/v1/crawls/{id}/replay-link", Access: httpapi.Reader,
-		Shows:   httpapi.ShowsTopic(rules.TopicArchives),
+		ChangesNothing: true, Narrow: httpapi.OneArchive,
 		Summary: "Make a link from which ReplayWeb.page replays what is saved so far, without a token for 12 hours"}, s.createReplayLink)
 	// ReplayWeb.page knows the format by the end of the path.
 	httpapi.Add(r, httpapi.Route{ID: "get-replay", Method: http.MethodGet, Path: "/v1/crawls/{id}/replay.json", Access: httpapi.Reader,
-		Shows: httpapi.ShowsTopic(rules.TopicCrawls), Work: httpapi.Download, Accepts: httpapi.SignedLink,
+		Narrow: httpapi.OneCrawl, Work: httpapi.Download, Accepts: httpapi.SignedLink,
 		Summary: "List the WACZ files that replay a crawl: one that has its originals, and the crawls that it retries",
 		Details: "Their links expire with the one that is used for this call."}, s.listReplay)
 }

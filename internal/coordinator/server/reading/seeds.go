@@ -24,7 +24,7 @@ import (
 
 func (s *Service) addSeedsRoute(r *httpapi.Router) {
 	httpapi.Add(r, httpapi.Route{ID: "download-seeds", Method: http.MethodGet, Path: "/v1/crawls/{id}/seeds", Access: httpapi.Reader,
-		Shows:   httpapi.ShowsTopic(rules.TopicCrawls),
+		Narrow:  httpapi.OneCrawl,
 		Summary: "Download a crawl's seeds, as a text that can be uploaded as a seed list",
 		Details: "Of a seed list that has been deleted, it has the seeds that the crawl has come to."}, s.downloadSeeds)
 }

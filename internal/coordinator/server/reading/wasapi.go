@@ -38,11 +38,11 @@ const (
 
 func (s *Service) addWASAPIRoutes(r *httpapi.Router) {
 	httpapi.Add(r, httpapi.Route{ID: "list-webdata", Method: http.MethodGet, Path: httpapi.WASAPIPath, Access: httpapi.Reader,
-		Shows: httpapi.ShowsTopic(rules.TopicArchives, rules.TopicNames), Work: httpapi.Download, Accepts: httpapi.SignedLink | httpapi.Password,
+		Narrow: httpapi.SealedFiles, Work: httpapi.Download, Accepts: httpapi.SignedLink | httpapi.Password,
 		Summary: "WASAPI: list sealed WARC files, oldest first, with their checksums",
 		Details: "A time is in RFC 3339, or the start of that, such as 2027-01. After includes it, and before does not."}, s.listWebdata)
 	httpapi.Add(r, httpapi.Route{ID: "download-webdata", Method: http.MethodGet, Path: httpapi.WASAPIPath + "/{id}/{filename}", Access: httpapi.Reader,
-		Shows: httpapi.ShowsTopic(rules.TopicArchives), Work: httpapi.Download, Accepts: httpapi.SignedLink | httpapi.Password,
+		Narrow: httpapi.OneArchive, Work: httpapi.Download, Accepts: httpapi.SignedLink | httpapi.Password,
 		Summary: "WASAPI: download a sealed file", Replies: downloadReplies(r, warcType, nil)}, s.downloadWebdata)
 }
 

@@ -20,15 +20,15 @@ import (
 	"github.com/harborlight/fairshare/internal/search/words"
 )
 
-func (s *Service) addChangeRoutes(r *httpapi.Router, shows httpapi.Shows) {
+func (s *Service) addChangeRoutes(r *httpapi.Router) {
 	const details = "Only a page's text counts, as far as the collection's watch says. Blocked captures are left out. Withheld crawls are not."
 	list := r.OpenAPI().Components.Schemas.Schema(reflect.TypeFor[api.ChangeList](), true, "")
 	httpapi.Add(r, httpapi.Route{ID: "list-changes", Access: httpapi.Reader, Method: http.MethodGet, Path: "/v1/collections/{name}/changes",
-		Shows: shows, Work: httpapi.Search, Accepts: httpapi.Password, Details: details,
+		Work: httpapi.Search, Accepts: httpapi.Password, Details: details,
 		Replies: map[string]*huma.Response{"200": {Description: "OK", Content: map[string]*huma.MediaType{"application/json": {Schema: list}, "application/atom+xml": {}, "text/csv": {}}}},
 		Summary: "List the pages of a collection that were added, have changed or have gone, newest first"}, s.listChanges)
 	httpapi.Add(r, httpapi.Route{ID: "diff", Access: httpapi.Reader, Method: http.MethodGet, Path: "/v1/collections/{name}/diff",
-		Shows: shows, Work: httpapi.Search, Details: details,
+		Work: httpapi.Search, Details: details,
 		Summary: "Compare two texts of a page"}, s.diff)
 }
 

@@ -59,14 +59,13 @@ func New(cfg Config) *Service {
 // AddRoutes has a router serve this package's part of the API.
 func (s *Service) AddRoutes(r *httpapi.Router) {
 	const details = "A hit is one version of a page's text. Blocked captures are left out. Withheld crawls are not."
-	shows := httpapi.ShowsTopic(rules.TopicCollections, rules.TopicPublic)
 	httpapi.Add(r, httpapi.Route{ID: "search-collection", Access: httpapi.Reader, Method: http.MethodGet, Path: "/v1/collections/{name}/search",
-		Shows: shows, Work: httpapi.Search, Details: details,
+		Work: httpapi.Search, Details: details,
 		Summary: "Find words in the pages and PDFs of a collection's ended crawls"}, s.searchCollection)
 	httpapi.Add(r, httpapi.Route{ID: "search", Access: httpapi.Reader, Method: http.MethodGet, Path: "/v1/search",
-		Shows: shows, Work: httpapi.Search, Details: details + " A crawl that is in no collection is not searched, and counts in unindexed_crawls.",
+		Work: httpapi.Search, Details: details + " A crawl that is in no collection is not searched, and counts in unindexed_crawls.",
 		Summary: "Find words in all of a tenant's collections"}, s.searchAll)
-	s.addChangeRoutes(r, shows)
+	s.addChangeRoutes(r)
 }
 
 type collectionInput struct {

@@ -4,6 +4,7 @@ package signin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
@@ -93,8 +94,9 @@ func (s *Service) open(ctx context.Context, consistency ledger.Consistency, seal
 }
 
 func (s *Service) begin(ctx context.Context, caller httpapi.Caller, in *TenantPath) (*httpapi.Reply[api.SignInAttempt], error) {
+	read := ledger.BeginRead(s.cfg.Ledger, rules.Shown{Tenant: in.Name}) // The router cannot tell whose call this is.
 	signIn, err := ledger.Read(ctx, s.cfg.Ledger, caller.Consistency, func(state *rules.State) (*wire.SignIn, error) { return state.Accounts.OpenSignIn(in.Name) })
-	if err != nil {
+	if err = cmp.Or(read.Confirm(ctx, func() {}), err); err != nil {
 		return nil, err
 	}
 	a := attempt{

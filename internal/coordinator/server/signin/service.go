@@ -42,7 +42,6 @@ func (s *Service) AddRoutes(r *httpapi.Router) {
 		Summary: "Let a tenant's people sign in at its OpenID Connect provider. It ends the tokens of earlier sign-ins",
 		Details: "A token that expires may not."}, s.set)
 	httpapi.Add(r, httpapi.Route{ID: "get-sign-in", Method: http.MethodGet, Path: path, Access: httpapi.Admin,
-		Shows:   httpapi.ShowsAccount,
 		Summary: "Show a tenant's provider, without the client's secret"}, s.get)
 	httpapi.Add(r, httpapi.Route{ID: "delete-sign-in", Method: http.MethodDelete, Path: path, Access: httpapi.Admin,
 		Summary: "End a tenant's single sign-on, and the tokens of its sign-ins",

@@ -44,6 +44,8 @@ type setInput struct {
 func (s *Service) set(ctx context.Context, caller httpapi.Caller, in *setInput) (*httpapi.Reply[api.SignIn], error) {
 	if err := checkMayChange(caller, in.Name); err != nil {
 		return nil, err
+	} else if caller.Call.IsRepeat() { // The provider may be away by now.
+		return s.get(ctx, caller, &in.TenantPath)
 	}
 	r := in.Body
 	signIn := &wire.SignIn{

@@ -184,8 +184,11 @@ func (s *Service) AddSite(ctx context.Context, caller httpapi.Caller, path httpa
 	}
 	id, key := ledger.NewSiteID(), caller.Asking(string(content)).Key
 	var in *wire.CollectionRecord
-	err = persist(ctx, func() (err error) {
-		if in, err = s.changeable(ctx, caller, path); err != nil {
+	err = persist(ctx, func() error {
+		c, err := s.cfg.Owned.Collection(ctx, caller, path)
+		if in = c.Record; err != nil || ledger.SitesOfKey(s.cfg.Ledger, caller.Call, in, key) != "" {
+			return err
+		} else if in, err = s.changeable(ctx, caller, path); err != nil {
 			return err
 		}
 		edit, err := s.plan(ctx, caller, in, ledger.Site{ID: id}, api.SitePatch{URL: &r.URL, SiteFields: r.SiteFields})
@@ -197,7 +200,7 @@ func (s *Service) AddSite(ctx context.Context, caller httpapi.Caller, path httpa
 	if err != nil {
 		return api.Site{}, err
 	}
-	added, err := s.Site(ctx, caller, SitePath{path, cmp.Or(ledger.SitesOfKey(s.cfg.Ledger, in, key), id)})
+	added, err := s.Site(ctx, caller, SitePath{path, cmp.Or(ledger.SitesOfKey(s.cfg.Ledger, caller.Call, in, key), id)})
 	if errors.Is(err, rules.ErrNoSite) {
 		err = fmt.Errorf("%w: the site that this call added has been removed since", ledger.ErrConflict)
 	}
@@ -226,7 +229,7 @@ func (s *Service) removeSite(ctx context.Context, caller httpapi.Caller, in *Sit
 }
 
 func (s *Service) change(ctx context.Context, caller httpapi.Caller, path SitePath, plan func(*wire.CollectionRecord, ledger.Site) (ledger.SiteEdit, error)) error {
-	if _, err := s.changeable(ctx, caller, path.CollectionPath); err != nil {
+	if _, err := s.changeable(ctx, caller, path.CollectionPath); err != nil || caller.Call.IsRepeat() {
 		return err
 	}
 	return persist(ctx, func() error {
@@ -245,6 +248,9 @@ func (s *Service) change(ctx context.Context, caller httpapi.Caller, path SitePa
 }
 
 func (s *Service) crawlSite(ctx context.Context, caller httpapi.Caller, in *SitePath) (*httpapi.Created[api.Crawl], error) {
+	if run, err := s.cfg.Crawls.RunOfKey(ctx, caller, in.Site); run != nil {
+		return run, err
+	}
 	c, err := s.changeable(ctx, caller, in.CollectionPath)
 	if err == nil {
 		_, _, err = s.find(ctx, caller, *in)

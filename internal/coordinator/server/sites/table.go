@@ -120,15 +120,16 @@ func (s *Service) importSites(ctx context.Context, caller httpapi.Caller, in *Ta
 // Import makes a collection's sites those of a table. Once it has succeeded, a call with the same Caller.Key and table changes nothing.
 func (s *Service) Import(ctx context.Context, caller httpapi.Caller, path httpapi.CollectionPath, q api.SiteImportQuery, text []byte) (api.SiteImport, error) {
 	c, err := s.cfg.Owned.Collection(ctx, caller, path)
-	if err == nil && !q.Preview {
-		c.Record, err = s.changeable(ctx, caller, path)
-	}
 	if err != nil {
 		return api.SiteImport{}, err
 	}
 	key := caller.Asking(fmt.Sprintf("%s %x", q.Others, sha256.Sum256(text))).Key
-	if !q.Preview && ledger.SitesOfKey(s.cfg.Ledger, c.Record, key) != "" {
-		return api.SiteImport{Changes: []api.SiteChange{}, Notes: []string{"An earlier try with this Idempotency-Key has imported the table."}}, nil
+	if !q.Preview {
+		if ledger.SitesOfKey(s.cfg.Ledger, caller.Call, c.Record, key) != "" {
+			return api.SiteImport{Changes: []api.SiteChange{}, Notes: []string{"An earlier try with this Idempotency-Key has imported the table."}}, nil
+		} else if c.Record, err = s.changeable(ctx, caller, path); err != nil {
+			return api.SiteImport{}, err
+		}
 	}
 	p := &importPlan{Service: s, caller: caller, in: c.Record, listed: map[string]bool{}, checked: map[string]bool{}, paid: time.Now(), watch: editWatch(c.Record)}
 	p.answer = api.SiteImport{Preview: q.Preview, Changes: []api.SiteChange{}}
@@ -265,6 +266,9 @@ func (p *importPlan) removeOthers() error {
 
 // store notes the key with its last step, so that a repeat finishes an import that has broken off.
 func (p *importPlan) store(ctx context.Context, key string) error {
+	if key != "" {
+		p.caller.Call.InSteps(p.in.Id + key)
+	}
 	for done := 0; ; {
 		began, step := time.Now(), p.changes[done:done+rules.FitInTxn(p.changes[done:])]
 		edit := ledger.SiteEdit{Collection: p.in, By: p.caller.Name, Changes: step}
