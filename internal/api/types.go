@@ -244,6 +244,7 @@ type Identity struct {
 	Operator bool         `json:"operator" doc:"The operator sees every crawl, and has no tenant limits."`
 	Name     string       `json:"name" doc:"Of the token. A tenant's own token has the tenant's name."`
 	Role     Role         `json:"role" enum:"reader,curator,admin"`
+	SignedIn bool         `json:"signed_in,omitzero" doc:"A sign-in at the tenant's provider has given the token, so POST /v1/sign-out ends it."`
 	Limits   TenantLimits `json:"limits"`
 	Use      *TenantUse   `json:"use,omitzero" doc:"Absent for the operator."`
 

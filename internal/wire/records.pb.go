@@ -368,6 +368,7 @@ type SeedListRecord struct {
 	CreatedBy     string                 `protobuf:"bytes,6,opt,name=created_by,json=createdBy,proto3" json:"created_by,omitempty"` // the name of the token that uploaded it
 	Distinct      int64                  `protobuf:"varint,7,opt,name=distinct,proto3" json:"distinct,omitempty"`                   // it has at least so many different URLs; zero before format 10
 	Domains       int64                  `protobuf:"varint,270,opt,name=domains,proto3" json:"domains,omitempty"`                   // likewise, of registered domains; zero before format 14
+	Owner         string                 `protobuf:"bytes,430,opt,name=owner,proto3" json:"owner,omitempty"`                        // see rules.OwnerOf; empty before format 15
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -456,6 +457,13 @@ func (x *SeedListRecord) GetDomains() int64 {
 		return x.Domains
 	}
 	return 0
+}
+
+func (x *SeedListRecord) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
 }
 
 // RequestRecord remembers what an idempotency key was used for.
@@ -749,6 +757,9 @@ type TokenRecord struct {
 	ExpiresUnixMs int64                  `protobuf:"varint,7,opt,name=expires_unix_ms,json=expiresUnixMs,proto3" json:"expires_unix_ms,omitempty"` // since nanoseconds end in 2262
 	Tenant        string                 `protobuf:"bytes,8,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	BySignIn      bool                   `protobuf:"varint,9,opt,name=by_sign_in,json=bySignIn,proto3" json:"by_sign_in,omitempty"` // the tenant's provider has vouched for its holder
+	// Only the token of a sign-in has these, and not those that it makes. Both are empty before format 15.
+	Person        string `protobuf:"bytes,430,opt,name=person,proto3" json:"person,omitempty"`                              // a digest of the provider's issuer and subject
+	SubjectName   string `protobuf:"bytes,431,opt,name=subject_name,json=subjectName,proto3" json:"subject_name,omitempty"` // the name that they have if the provider gives no address for them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -844,6 +855,20 @@ func (x *TokenRecord) GetBySignIn() bool {
 		return x.BySignIn
 	}
 	return false
+}
+
+func (x *TokenRecord) GetPerson() string {
+	if x != nil {
+		return x.Person
+	}
+	return ""
+}
+
+func (x *TokenRecord) GetSubjectName() string {
+	if x != nil {
+		return x.SubjectName
+	}
+	return ""
 }
 
 // TenantLimits that are absent bound nothing.
@@ -3236,7 +3261,7 @@ const file_records_proto_rawDesc = "" +
 	"\x05death\x18\x03 \x01(\tR\x05death\x12!\n" +
 	"\fcells_killed\x18\x04 \x01(\x05R\vcellsKilled\"\x1b\n" +
 	"\x05Seeds\x12\x12\n" +
-	"\x04urls\x18\x01 \x03(\tR\x04urls\"\xda\x01\n" +
+	"\x04urls\x18\x01 \x03(\tR\x04urls\"\xf1\x01\n" +
 	"\x0eSeedListRecord\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x18\n" +
 	"\aexpires\x18\x02 \x01(\x03R\aexpires\x12\x14\n" +
@@ -3246,7 +3271,8 @@ const file_records_proto_rawDesc = "" +
 	"\n" +
 	"created_by\x18\x06 \x01(\tR\tcreatedBy\x12\x1a\n" +
 	"\bdistinct\x18\a \x01(\x03R\bdistinct\x12\x19\n" +
-	"\adomains\x18\x8e\x02 \x01(\x03R\adomains\"=\n" +
+	"\adomains\x18\x8e\x02 \x01(\x03R\adomains\x12\x15\n" +
+	"\x05owner\x18\xae\x03 \x01(\tR\x05owner\"=\n" +
 	"\rRequestRecord\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"\xdc\x01\n" +
@@ -3277,7 +3303,7 @@ const file_records_proto_rawDesc = "" +
 	"\n" +
 	"RolesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf4\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb1\x02\n" +
 	"\vTokenRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12\x12\n" +
@@ -3289,7 +3315,9 @@ const file_records_proto_rawDesc = "" +
 	"\x0fexpires_unix_ms\x18\a \x01(\x03R\rexpiresUnixMs\x12\x16\n" +
 	"\x06tenant\x18\b \x01(\tR\x06tenant\x12\x1c\n" +
 	"\n" +
-	"by_sign_in\x18\t \x01(\bR\bbySignIn\"\xe3\x03\n" +
+	"by_sign_in\x18\t \x01(\bR\bbySignIn\x12\x17\n" +
+	"\x06person\x18\xae\x03 \x01(\tR\x06person\x12\"\n" +
+	"\fsubject_name\x18\xaf\x03 \x01(\tR\vsubjectName\"\xe3\x03\n" +
 	"\fTenantLimits\x12$\n" +
 	"\vmax_running\x18\x01 \x01(\x03H\x00R\n" +
 	"maxRunning\x88\x01\x01\x12\"\n" +

@@ -2,6 +2,7 @@ package dashboard_test
 
 import (
 	"net/http"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -115,8 +116,8 @@ func TestALibraryPublishesAndEachRoleIsOfferedItsPart(t *testing.T) {
 	b.press("State news")
 	b.focus("Cite…")
 	b.offersNo("New crawl", "Watch the news", "Change", "Delete")
-	if b.js(`document.cookie + Object.keys(localStorage)`) != "" {
-		t.Error("something outlasts the tabs, or goes to other ports")
+	if !regexp.MustCompile(`^generation,\d+-\d+$`).MatchString(b.js(`document.cookie + Object.entries(localStorage)`)) {
+		t.Error("more than a random number outlasts the tabs, or goes to other ports")
 	}
 
 	ctx, closeTab := chromedp.NewContext(b.ctx)

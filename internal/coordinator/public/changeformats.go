@@ -30,6 +30,9 @@ type ChangeCall struct {
 	Query  api.ChangeQuery
 	Format string  // json, atom, csv, or empty for json
 	Asked  url.URL // absolute
+	// IsSecret says that its addresses open a private collection. Feed readers share entries, copy a feed's own
+	// address into them, and make relative links absolute. So such a feed has no link but that to its next part.
+	IsSecret bool
 }
 
 // isWhole is true of a spreadsheet, which nobody must take for the whole list unless it is.
@@ -59,7 +62,7 @@ type ChangeAnswer struct {
 
 // Answer takes the address of the page that shows a diff, to which it adds a query.
 func (c ChangeCall) Answer(in *wire.CollectionRecord, list api.ChangeList, diffPage string) (a ChangeAnswer, err error) {
-	f := feed{in: in, self: c.Asked, diffPage: diffPage, changes: list.Changes}
+	f := feed{in: in, self: c.Asked, diffPage: diffPage, changes: list.Changes, isSecret: c.IsSecret}
 	if list.Next != nil && c.isWhole() {
 		return a, &search.ParamError{Name: "since", Message: "the list is too long for one file; shorten it with since, site or kind, or give a limit and follow the header Link"}
 	} else if list.Next != nil {
@@ -67,6 +70,9 @@ func (c ChangeCall) Answer(in *wire.CollectionRecord, list api.ChangeList, diffP
 		query.Set("cursor", *list.Next)
 		next.RawQuery = query.Encode()
 		f.next, a.Link = next.String(), "<"+next.String()+`>; rel="next"`
+		if c.IsSecret {
+			f.next = "changes?" + next.RawQuery
+		}
 	}
 	switch c.Format {
 	case "atom":
@@ -105,6 +111,7 @@ type feed struct {
 	self           url.URL
 	next, diffPage string
 	changes        []api.Change
+	isSecret       bool
 }
 
 // The elements of RFC 4287. All texts are of the type text, which is the default.
@@ -132,8 +139,11 @@ func (f feed) atom() ([]byte, error) {
 	c, selection := f.in, f.self.Query()
 	all := atomFeed{Author: c.Tenant, atomEntry: atomEntry{
 		ID:    atomID(c.Id, selection.Get("site"), selection.Get("kind"), selection.Get("crawl")),
-		Title: "Changes in " + cmp.Or(c.Title, c.Name), Updated: time.Unix(0, c.Created).UTC(), Links: []atomLink{{"self", f.self.String()}},
+		Title: "Changes in " + cmp.Or(c.Title, c.Name), Updated: time.Unix(0, c.Created).UTC(),
 	}}
+	if !f.isSecret {
+		all.Links = []atomLink{{"self", f.self.String()}}
+	}
 	if f.next != "" {
 		all.Links = append(all.Links, atomLink{"next", f.next})
 	}
@@ -148,7 +158,9 @@ func (f feed) atom() ([]byte, error) {
 		entry := atomEntry{
 			ID: atomID(c.Id, change.URL, change.After.UnixMilli()), Title: change.Kind + ": " + cmp.Or(change.Title, change.URL), Updated: change.After,
 			Content: fmt.Sprintf("%s\nWords added: %d. Words removed: %d.", change.URL, change.WordsAdded, change.WordsRemoved),
-			Links:   []atomLink{{"alternate", f.diffPage + "?" + query.Encode()}},
+		}
+		if !f.isSecret {
+			entry.Links = []atomLink{{"alternate", f.diffPage + "?" + query.Encode()}}
 		}
 		all.Entries = append(all.Entries, entry)
 	}

@@ -121,7 +121,7 @@ func (r *request) serveChanges(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	call := ChangeCall{Query: query, Format: r.URL.Query().Get("format"), Asked: url.URL{Path: r.path() + "/changes"}}
+	call := ChangeCall{Query: query, Format: r.URL.Query().Get("format"), Asked: url.URL{Path: r.path() + "/changes"}, IsSecret: r.secret != ""}
 	if self, err := url.Parse(r.home() + "/changes"); err == nil { // It fails only in a cluster without a public address.
 		call.Asked = *self
 	}

@@ -1,7 +1,10 @@
 package public_test
 
 import (
+	"encoding/json"
 	"fmt"
+	"html"
+	"net/http"
 	"net/url"
 	"strings"
 	"testing"
@@ -120,4 +123,42 @@ func TestNothingThatTheViewerIsToldHasTheLinksSecret(t *testing.T) {
 	for _, withSecret := range []string{"", "*/" + frontPage + "Case", "2027id_/" + frontPage + "Case"} {
 		get(t, 200, p+"/"+withSecret).has("Fairshare-Relayable", "")
 	}
+}
+
+func TestAFeedBelowAReplayLinkDoesNotHaveTheLink(t *testing.T) {
+	l := open(t)
+	p := l.private("gov")
+	for _, page := range []string{"Case", "illustrated", "illustrated?2"} {
+		l.save("gov", frontPage+page)
+	}
+	secret := p[strings.LastIndex(p, ".")+1:]
+	localtest.Eventually(t, "two pages are new", func() bool { return strings.Count(get(t, 200, p+"/changes?format=atom").body, "<entry>") == 2 })
+	get(t, 200, p+"/changes?format=csv").says(secret, 0)
+	first := get(t, 200, p+"/changes?format=atom&limit=1")
+	first.says(secret, 0).says("<entry>", 1).says("<link", 1)
+	_, next, _ := strings.Cut(first.body, `rel="next" href="`)
+	next, _, _ = strings.Cut(next, `"`)
+	get(t, 200, p+"/"+html.UnescapeString(next)).says(secret, 0).says("<entry>", 1)
+}
+
+func TestADownloadLinkDoesNotOpenALaterCollectionOfItsName(t *testing.T) {
+	l := open(t)
+	makeLink := func() string {
+		l.private("gov")
+		request := must(http.NewRequestWithContext(t.Context(), http.MethodPost, l.cluster.URL+"/v1/collections/gov/download-link", nil))
+		request.Header.Set("Authorization", "Bearer "+l.token)
+		reply := must(http.DefaultClient.Do(request))
+		defer reply.Body.Close()
+		var link api.DownloadLink
+		must(0, json.NewDecoder(reply.Body).Decode(&link))
+		get(t, 200, l.cluster.URL+link.URL)
+		return l.cluster.URL + link.URL
+	}
+	earlier := makeLink()
+	must(0, l.DeleteCollection(t.Context(), "gov"))
+	later := makeLink()
+	get(t, 401, earlier)
+	_, signature, _ := strings.Cut(earlier, "~")
+	laterID, _, _ := strings.Cut(later, "~")
+	get(t, 401, laterID+"~"+signature)
 }

@@ -152,6 +152,7 @@ func TestEveryChangingRouteTakesAKeyAndHasACase(t *testing.T) {
 			_, hasCase := mutationCases()[id]
 			hasCase = hasCase || id == "retry-crawl"    // It needs a site that fails, as in retry_test.go, and then is create-crawl.
 			hasCase = hasCase || id == "finish-sign-in" // It has no token, and is never repeated: see package signin.
+			hasCase = hasCase || id == "sign-out"       // It ends the token that a repeat would need: see there too.
 			changes, takesKey := method != "get" && !harmless.MatchString(id), strings.Contains(fmt.Sprint(op), "name:Idempotency-Key")
 			if takesKey != changes || hasCase != changes {
 				t.Errorf("%s: changes something: %t, takes a key: %t, has a case: %t", id, changes, takesKey, hasCase)

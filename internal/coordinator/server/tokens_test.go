@@ -44,7 +44,8 @@ func TestEachCallIsRefusedToExactlyTheRolesBelowItsOwn(t *testing.T) {
 				if call == "POST /v1/sign-in" || call == "GET /v1/tenants/name/sign-in/attempt" { // They are for those who have no token yet.
 					continue
 				}
-				if least < 1 && path != "/healthz" || least < 2 && method != "get" && !readsByPost.MatchString(call) || least < 3 && forAdmins.MatchString(call) && call != ownOnly {
+				isOwn := call == "POST /v1/sign-out" // It changes only the caller's own token.
+				if least < 1 && path != "/healthz" || least < 2 && method != "get" && !readsByPost.MatchString(call) && !isOwn || least < 3 && forAdmins.MatchString(call) && call != ownOnly {
 					t.Errorf("%s is open to %s", call, roles[least])
 				}
 				got, err := holder.try(call, "")

@@ -60,10 +60,11 @@ func (s *Accounts) AddSignInToken(t *Tx, token *wire.TokenRecord, provider, atte
 	s.requests.noteRequest(t, attempt, token.Tenant, token.Id)
 	all, own, ended := s.Tokens(token.Tenant), 1, 0
 	for _, old := range slices.Backward(all) {
-		if old.BySignIn && old.Name == token.Name {
+		isOwn := old.Person != "" && old.Person == token.Person
+		if isOwn {
 			own++
 		}
-		if old.BySignIn && (!isValid(old, t.env.Now) || old.Name == token.Name && own > maxSignInsOfOne) {
+		if isOwn && own > maxSignInsOfOne || old.BySignIn && !isValid(old, t.env.Now) {
 			t.delete(keyToken + old.Id)
 			ended++
 		}

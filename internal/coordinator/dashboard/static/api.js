@@ -60,7 +60,7 @@ export function call(method, path, { signal, ...options } = {}) {
   });
 }
 
-async function ask(method, path, { body, headers, signal, token = session.token, tenant = session.actingFor, timeoutMs = usualTimeoutMs, asFile }) {
+async function ask(method, path, { body, headers, signal, token = session.token, tenant = session.actingFor, timeoutMs = usualTimeoutMs, asFile, keepalive }) {
   if (tenant) headers = { ...headers, "Fairshare-Tenant": encodeURIComponent(tenant) };
   const timeout = AbortSignal.timeout(timeoutMs);
   let response, text;
@@ -70,6 +70,7 @@ async function ask(method, path, { body, headers, signal, token = session.token,
       headers: { Authorization: `Bearer ${token}`, "Content-Type": body instanceof Blob ? "text/plain" : "application/json", ...headers },
       body: body instanceof Blob ? body : body && JSON.stringify(body),
       signal: AbortSignal.any([signal, timeout]),
+      keepalive,
       cache: "no-store", // or a GET would wait for its like
     });
     if (asFile && response.ok) return await response.blob(); // A text would lose its byte order mark.
@@ -79,7 +80,7 @@ async function ask(method, path, { body, headers, signal, token = session.token,
   }
   if (response.status === 204) return null;
   if (response.ok) return response.headers.get("Content-Type").includes("json") ? JSON.parse(text) : text;
-  if (response.status === 401 && token === session.token) dispatchEvent(new Event("token-refused"));
+  if (response.status === 401 && token && token === session.token) dispatchEvent(new Event("token-refused"));
   throw new Problem(response.status, response.headers.get("Content-Type")?.includes("json") ? JSON.parse(text) : {});
 }
 

@@ -17,7 +17,7 @@ import { reportPage } from "./outputs.js";
 import { schedulePage, schedulesPage } from "./schedules.js";
 import { searchPage } from "./search.js";
 import { session } from "./session.js";
-import { institutionForm } from "./signin.js";
+import { endToken, institutionForm } from "./signin.js";
 import { newCrawlPage } from "./submit.js";
 import { tokensPage } from "./tokens.js";
 import { usagePage } from "./usage.js";
@@ -53,13 +53,16 @@ let me = null;
 let signedIn; // the session that me describes
 let leaving = new AbortController();
 
-function navigate(notice) {
+function leave() {
   leaving.abort();
   leaving = new AbortController();
   for (const dialog of document.querySelectorAll("dialog")) dialog.close();
   reportOutage(null);
   main.replaceChildren();
+}
 
+function navigate(notice) {
+  leave();
   const [path, query] = (location.hash.slice(1) || "/").split("?");
   const allowed = routes.filter((route) => me && may(me, route.role));
   const route = allowed.find((route) => route.pattern.test(path));
@@ -79,7 +82,7 @@ function showHeader(allowed, current) {
     h("span", { class: "who", title: `${me.name}: ${me.role} of ${me.tenant}` }, me.name === me.tenant ? me.tenant : `${me.name} · ${me.tenant}`),
     session.actingFor
       ? h("button", { "data-key": "back", class: "quiet", onclick: () => actFor(null) }, "Stop acting for them")
-      : h("button", { class: "quiet", onclick: () => signOut() }, "Sign out"),
+      : h("button", { class: "quiet", onclick: signOut }, "Sign out"),
   ]);
 }
 
@@ -113,24 +116,41 @@ async function identify(token) {
   return identity;
 }
 
-function signOut(notice) {
+// forget leaves no tab of this browser signed in.
+function forget(notice) {
   me = null;
   session.end();
   signedIn = sessionNow();
   navigate(notice);
 }
 
+// signOut forgets the token first, since its user may walk away while the server does not answer.
+function signOut() {
+  const token = me.signed_in && session.token;
+  if (token) session.providerKnowsLastUser = true;
+  forget();
+  if (token) endToken(token).catch(() => me || navigate("This browser has forgotten your token, but the cluster could not end it. Its links work until it expires, or an admin deletes it."));
+}
+
 // start waits out an outage, so that reloading during one does not sign anyone out.
 async function start() {
+  const asked = signedIn = sessionNow();
+  const isCurrent = () => asked === sessionNow();
+  if (me) { // The page is the last user's.
+    leave();
+    me = null;
+    showHeader([]);
+  }
   try {
-    signedIn = sessionNow();
-    me = session.token && await identify(session.token);
+    const found = session.token && await identify(session.token);
+    if (!isCurrent()) return;
+    me = found;
     navigate();
   } catch (problem) {
-    if (problem.status === 401) return;
-    if (!problem.passing) return signOut(problem.message);
+    if (problem.status === 401 || !isCurrent()) return;
+    if (!problem.passing) return forget(problem.message);
     reportOutage(problem);
-    setTimeout(start, 2000);
+    setTimeout(() => isCurrent() && start(), 2000);
   }
 }
 
@@ -146,5 +166,5 @@ addEventListener("click", ignoreRepeat, true);
 addEventListener("keydown", ignoreRepeat, true);
 addEventListener("hashchange", () => navigate());
 addEventListener("session-changed", () => signedIn === sessionNow() || start());
-addEventListener("token-refused", () => signOut("Your token is no longer valid."));
+addEventListener("token-refused", () => forget("Your token is no longer valid."));
 start();

@@ -3,7 +3,7 @@
 import { h, render } from "./dom.js";
 import { copyField, form } from "./forms.js";
 import { session } from "./session.js";
-import { beginSignIn, finishSignIn, takeAttempt } from "./signin.js";
+import { beginSignIn, endToken, finishSignIn, takeAttempt } from "./signin.js";
 
 const tenant = decodeURIComponent(location.pathname.split("/")[2]);
 const answer = location.search && location.href;
@@ -16,8 +16,10 @@ const offer = (label) => form(() => beginSignIn(tenant), h("button", { class: "p
 if (attempt) {
   show(h("p", {}, "One moment…"));
   finishSignIn(attempt, answer).then(({ token }) => {
-    session.actingFor = null;
+    const last = session.token;
     session.begin(token, false);
+    session.providerKnowsLastUser = false;
+    if (last) endToken(last).catch(() => {}); // A pasted token is refused, and stays.
     location.replace("/");
   }, ({ message }) => show(h("p", { class: "notice", role: "alert" }, message.replace(/^./, (c) => c.toUpperCase())), offer("Try again")));
 } else if (answer) {

@@ -4,13 +4,23 @@ import { call, order, path, poll, Problem } from "./api.js";
 import { h, render } from "./dom.js";
 import * as format from "./format.js";
 import { copyField, dialog, field, form, more, numberInput, textarea } from "./forms.js";
+import { session } from "./session.js";
 import { card, facts } from "./widgets.js";
 
 // beginSignIn leaves for the provider. Only this tab keeps the attempt, so only this tab can use the answer.
 export async function beginSignIn(tenant) {
   const { url, attempt } = await call("GET", path`/v1/tenants/${tenant}/sign-in/attempt`, { token: "none", tenant: null });
   sessionStorage.setItem("attempt", attempt);
-  location.assign(url);
+  const address = new URL(url);
+  if (session.providerKnowsLastUser) address.searchParams.set("prompt", "login"); // or it would sign the next user in as the last
+  location.assign(address);
+}
+
+// endToken ends the token of a sign-in at the server. It goes on if the tab is closed meanwhile.
+export async function endToken(token) {
+  await order("POST", "/v1/sign-out", { token, tenant: null, keepalive: true }).catch((problem) => {
+    if (problem.status !== 401) throw problem; // An earlier try has ended it.
+  });
 }
 
 export function takeAttempt() {

@@ -34,6 +34,7 @@ func (s *Service) health(ctx context.Context, caller httpapi.Caller, _ *struct{}
 
 func (s *Service) whoAmI(ctx context.Context, caller httpapi.Caller, _ *struct{}) (*httpapi.Reply[api.Identity], error) {
 	me := api.Identity{Tenant: caller.Tenant, Operator: caller.Operator, Name: caller.Name, Role: caller.Role, Limits: unbounded(), ReplayURL: s.cfg.ReplayURL}
+	me.SignedIn = rules.IsSignIn(caller.Token)
 	if s.cfg.Public != (public.Origin{}) {
 		me.PublicURL = s.cfg.Public.String()
 	}

@@ -103,17 +103,17 @@ func (s *Service) createSeedList(ctx context.Context, caller httpapi.Caller, in 
 
 // CreateSeedList stores a text of seeds for the caller's crawls to name.
 func (s *Service) CreateSeedList(ctx context.Context, caller httpapi.Caller, text io.Reader) (api.SeedList, error) {
-	return s.storeSeedsOf(ctx, caller.Call, caller.Tenant, caller.Name, text, seedListLife)
+	return s.storeSeedsOf(ctx, caller.Call, caller.Tenant, caller.Token, text, seedListLife)
 }
 
 // storeSeeds makes a list whose id no user gets.
 func (s *Service) storeSeeds(ctx context.Context, call *ledger.Call, tenant string, text io.Reader, life time.Duration) (api.SeedList, error) {
 	defer call.Prepare()()
-	return s.storeSeedsOf(ctx, call, tenant, "", text, life)
+	return s.storeSeedsOf(ctx, call, tenant, nil, text, life)
 }
 
 // storeSeedsOf makes a list that crawls can name for so long.
-func (s *Service) storeSeedsOf(ctx context.Context, call *ledger.Call, tenant, user string, text io.Reader, life time.Duration) (api.SeedList, error) {
+func (s *Service) storeSeedsOf(ctx context.Context, call *ledger.Call, tenant string, by *wire.TokenRecord, text io.Reader, life time.Duration) (api.SeedList, error) {
 	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
 	defer cancel()
 	id, err := s.cfg.Ledger.SeedLists.Begin(ctx, call, tenant, time.Now().Add(uploadTimeout))
@@ -123,8 +123,8 @@ func (s *Service) storeSeedsOf(ctx context.Context, call *ledger.Call, tenant, u
 	room := &boundedStore{Store: s.cfg.Store, check: func(bytes int64) error { return s.cfg.Ledger.SeedLists.Check(id, tenant, bytes) }}
 	stored, err := seedlist.Write(ctx, room, id, text, httpapi.CallTimeout, s.cfg.Poller)
 	record := &wire.SeedListRecord{
-		Tenant: tenant, CreatedBy: user, Expires: time.Now().Add(life).UnixNano(), Seeds: stored.Seeds, Bytes: stored.Bytes, First: stored.First, Distinct: stored.Distinct,
-		Domains: stored.Domains,
+		Tenant: tenant, Expires: time.Now().Add(life).UnixNano(), Seeds: stored.Seeds, Bytes: stored.Bytes, First: stored.First, Distinct: stored.Distinct,
+		Domains: stored.Domains, CreatedBy: by.GetName(), Owner: rules.OwnerOf(by),
 	}
 	if err = blameText(stored.Seeds, err); err == nil {
 		err = s.cfg.Ledger.Update(ctx, call, func(state *rules.State, t *rules.Tx) error { return state.SeedLists.Complete(t, id, record) })
@@ -227,7 +227,7 @@ func (s *Service) DeleteSeedList(ctx context.Context, caller httpapi.Caller, id 
 	if records[id] == nil {
 		return ledger.ErrNoSeedList
 	}
-	if by := records[id].CreatedBy; by == "" || by != caller.Name {
+	if !rules.HasUploaded(caller.Token, records[id]) {
 		if err := caller.MustBe(httpapi.Admin, "delete a seed list that someone else has uploaded"); err != nil {
 			return err
 		}

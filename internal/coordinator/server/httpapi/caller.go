@@ -18,8 +18,10 @@ type Caller struct {
 	Key string
 
 	Token     *wire.TokenRecord // its own, or the one that made its link; nil for the operator's
+	Due       *wire.TokenRecord // the one that it is to get, at the end of a sign-in
 	ByLink    bool              // it has a download link or a read token, and not the token itself
 	ReadsOnly bool              // it has a read token
+	linked    string            // the id of the collection that its link opens
 
 	// Consistency is for the request's reads of the ledger, and Call for its changes. The Router sets them.
 	Consistency ledger.Consistency
@@ -34,9 +36,9 @@ func ReaderOf(tenant string, consistency ledger.Consistency) Caller {
 // ReaderOfAll is ReaderOf for the crawls of every tenant.
 func ReaderOfAll() Caller { return Caller{Operator: true, Call: ledger.ReadOnly()} }
 
-// SignedIn returns a caller for whom a tenant's provider has vouched, and who has no token yet.
-func SignedIn(tenant, name string, role api.Role) Caller {
-	return Caller{Tenant: tenant, Name: name, Role: role, Call: ledger.ReadOnly()}
+// SignedIn returns a caller for whom a tenant's provider has vouched, and who is to get a token.
+func SignedIn(due *wire.TokenRecord) Caller {
+	return Caller{Tenant: due.Tenant, Name: due.Name, Role: api.Role(due.Role), Due: due, Call: ledger.ReadOnly()}
 }
 
 // ActingFor returns the caller as a member of a tenant, under that tenant's limits. Its changes are still checked against its own token and key.

@@ -35,14 +35,37 @@ type Links struct {
 	Secret string // the cluster's
 }
 
-// Sign signs a path of a tenant's. The operator's links rest on that tenant's own token.
-func (l Links) Sign(ctx context.Context, consistency ledger.Consistency, by Caller, tenant, path string, expiry time.Time) (_ string, err error) {
+// Sign signs a path that has the id of a tenant's crawl. The operator's links rest on that tenant's own token.
+func (l Links) Sign(ctx context.Context, consistency ledger.Consistency, by Caller, tenant, path string, expiry time.Time) (string, error) {
+	return l.sign(ctx, consistency, by, tenant, target{path: path}, expiry)
+}
+
+// SignCollection signs a path that has a collection's name. A name can be used again, so the signature has the collection's id too.
+func (l Links) SignCollection(ctx context.Context, by Caller, c *wire.CollectionRecord, path string, expiry time.Time) (string, error) {
+	return l.sign(ctx, by.Consistency, by, c.Tenant, target{path, c.Id}, expiry)
+}
+
+// A target is what a link opens.
+type target struct {
+	path       string
+	collection string // its id, if the path has its name
+}
+
+// CheckLinkOpens refuses a caller whose link was not made for this very collection.
+func (c Caller) CheckLinkOpens(collection *wire.CollectionRecord) error {
+	if c.ByLink && c.linked != collection.Id {
+		return errBadLink
+	}
+	return nil
+}
+
+func (l Links) sign(ctx context.Context, consistency ledger.Consistency, by Caller, tenant string, to target, expiry time.Time) (_ string, err error) {
 	if by.Token == nil {
 		if by.Token, err = l.validToken(ctx, consistency, tenant, ""); err != nil {
 			return "", err
 		}
 	}
-	return signature(l.keysFor(by.Token, path)[0], by.Token, path, expiry), nil
+	return signature(l.keysFor(by.Token, to.path)[0], by.Token, to, expiry), nil
 }
 
 // keysFor returns those that may sign a path. A read token ends only with its maker, unless that is the secret itself.
@@ -59,19 +82,30 @@ func (l Links) validToken(ctx context.Context, consistency ledger.Consistency, t
 	return ledger.Read(ctx, l.Ledger, consistency, func(s *rules.State) (*wire.TokenRecord, error) { return s.Accounts.Token(tenant, id, time.Now()) })
 }
 
-// signature is TENANT.EXPIRY.MAC, followed by the id of a named token.
-func signature(key string, token *wire.TokenRecord, path string, expiry time.Time) string {
+// signature is TENANT.EXPIRY.MAC, followed by the id of a named token. A collection's id and a tilde come before that.
+func signature(key string, token *wire.TokenRecord, to target, expiry time.Time) string {
 	claim := base64.RawURLEncoding.EncodeToString([]byte(token.Tenant)) + "." + strconv.FormatInt(expiry.Unix(), 10)
-	mac := macOf(key, "download link", claim, hex.EncodeToString(token.Sha256), path)
+	if to.collection != "" {
+		claim = to.collection + "~" + claim
+	}
+	mac := macOf(key, "download link", claim, hex.EncodeToString(token.Sha256), to.path)
 	return strings.TrimSuffix(claim+"."+base64.RawURLEncoding.EncodeToString(mac)+"."+token.Id, ".")
 }
 
 // ClaimOf reads a signature without checking it. Parts that do not parse yield a claim with another signature.
 func ClaimOf(signature string) (tenant, tokenID string, expiry time.Time) {
+	_, signature = cutCollection(signature)
 	parts := append(strings.SplitN(signature, ".", 4), "", "", "")
 	decoded, _ := base64.RawURLEncoding.DecodeString(parts[0])
 	unix, _ := strconv.ParseInt(parts[1], 10, 64)
 	return string(decoded), parts[3], time.Unix(unix, 0)
+}
+
+func cutCollection(signature string) (id, rest string) {
+	if id, rest, found := strings.Cut(signature, "~"); found {
+		return id, rest
+	}
+	return "", signature
 }
 
 // MAC proves that a coordinator has put these parts together. The first names their purpose.
@@ -90,11 +124,13 @@ func (l Links) checkSignature(ctx context.Context, consistency ledger.Consistenc
 	if err != nil && !errors.Is(err, ledger.ErrNoToken) {
 		return Caller{}, err
 	}
-	signs := func(key string) bool { return hmac.Equal([]byte(given), []byte(signature(key, token, path, expiry))) }
+	to := target{path: path}
+	to.collection, _ = cutCollection(given)
+	signs := func(key string) bool { return hmac.Equal([]byte(given), []byte(signature(key, token, to, expiry))) }
 	if err != nil || !slices.ContainsFunc(l.keysFor(token, path), signs) || !arrived.Before(expiry) {
 		return Caller{}, errBadLink
 	}
-	return Caller{Tenant: tenant, Role: api.Reader, Token: token, ByLink: true}, nil
+	return Caller{Tenant: tenant, Role: api.Reader, Token: token, ByLink: true, linked: to.collection}, nil
 }
 
 // LinkExpiry is when a link of this life ends, or the caller's token if that is sooner.

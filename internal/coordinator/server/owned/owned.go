@@ -90,7 +90,11 @@ func (f Finder) Import(ctx context.Context, caller httpapi.Caller, id string) (l
 
 // Collection returns one of the caller's collections.
 func (f Finder) Collection(ctx context.Context, caller httpapi.Caller, path httpapi.CollectionPath) (ledger.Collection, error) {
-	return ledger.Read(ctx, f.Ledger, caller.Consistency, func(s *rules.State) (ledger.Collection, error) {
+	c, err := ledger.Read(ctx, f.Ledger, caller.Consistency, func(s *rules.State) (ledger.Collection, error) {
 		return s.Collections.Get(path.Owner(caller), path.Name)
 	})
+	if err != nil {
+		return c, err
+	}
+	return c, caller.CheckLinkOpens(c.Record)
 }

@@ -51,7 +51,7 @@ func (s *Service) createCollectionLink(ctx context.Context, caller httpapi.Calle
 		return nil, err
 	}
 	path, expiry := "/v1/collections/"+c.Record.Name+"/wacz", caller.LinkExpiry(httpapi.LinkLife) // names need no escaping
-	signature, err := s.cfg.Links.Sign(ctx, caller.Consistency, caller, c.Record.Tenant, path, expiry)
+	signature, err := s.cfg.Links.SignCollection(ctx, caller, c.Record, path, expiry)
 	query := url.Values{"signature": {signature}, "site": {in.Site}, "from": {in.From}, "to": {in.To}}
 	maps.DeleteFunc(query, func(_ string, values []string) bool { return values[0] == "" })
 	return httpapi.ReplyWith(api.DownloadLink{URL: path + "?" + query.Encode(), ExpiresAt: expiry}, err)

@@ -1,6 +1,6 @@
 package signin
 
-// This file has the two calls of one sign-in.
+// This file has the two calls of one sign-in, and the one that ends it.
 
 import (
 	"bytes"
@@ -160,7 +160,18 @@ func (s *Service) Authenticate(r *http.Request, consistency ledger.Consistency, 
 		return nobody, err
 	}
 	role, err := person.role(signIn)
-	return httpapi.SignedIn(a.Tenant, person.name(), role), err
+	if err != nil {
+		return nobody, err
+	}
+	due := &wire.TokenRecord{
+		Tenant: a.Tenant, Name: person.name(), Role: string(role), Person: person.id(signIn), SubjectName: person.subjectName(),
+	}
+	if !person.isVerified() && ledger.View(s.cfg.Ledger, func(state *rules.State) bool {
+		return state.Accounts.IsAnothersName(a.Tenant, due.Name, due.Person)
+	}) {
+		due.Name = person.marked(due.Name)
+	}
+	return httpapi.SignedIn(due), nil
 }
 
 type finishInput struct {
@@ -174,14 +185,22 @@ func (s *Service) finish(ctx context.Context, caller httpapi.Caller, in *finishI
 	} else if a.Tenant != caller.Tenant { // The body has been decoded twice.
 		return nil, refuse("the body names two attempts")
 	}
-	now := time.Now()
-	token := &wire.TokenRecord{
-		Tenant: caller.Tenant, Name: caller.Name, Role: string(caller.Role), Created: now.UnixNano(), CreatedBy: "single sign-on",
-		ExpiresUnixMs: now.Add(time.Duration(signIn.TokenHours) * time.Hour).UnixMilli(),
-	}
+	now, token := time.Now(), caller.Due
+	token.Created, token.CreatedBy = now.UnixNano(), rules.MadeBySignIn
+	token.ExpiresUnixMs = now.Add(time.Duration(signIn.TokenHours) * time.Hour).UnixMilli()
 	secret, err := s.cfg.Ledger.CreateSignInToken(ctx, caller.Call, token, a.Provider, a.State)
 	return httpapi.ReplyWith(api.Token{
 		ID: token.Id, Name: token.Name, Role: caller.Role, CreatedAt: httpapi.TimeOf(token.Created), CreatedBy: token.CreatedBy,
 		ExpiresAt: httpapi.ExpiryOf(token), Token: secret,
 	}, err)
+}
+
+func (s *Service) signOut(ctx context.Context, caller httpapi.Caller, _ *struct{}) (*struct{}, error) {
+	if !rules.IsSignIn(caller.Token) { // Programs and colleagues may be using it too.
+		return nil, httpapi.Invalid("header.Authorization", "no sign-in has given this token, so only an admin can end it")
+	}
+	return nil, s.cfg.Ledger.Update(ctx, caller.Call, func(state *rules.State, t *rules.Tx) error {
+		state.Accounts.DeleteToken(t, caller.Tenant, caller.Token.Id)
+		return nil
+	})
 }

@@ -8,7 +8,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -20,7 +19,6 @@ import (
 
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/sys/strict"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -29,32 +27,8 @@ const (
 
 	// providerTimeout is for all questions of one call together, and leaves that call time for the ledger.
 	providerTimeout = 7 * time.Second
-	maxReplyBytes   = 1 << 20
 	maxURLBytes     = 2000
 )
-
-// bounded cuts a provider's replies off at maxReplyBytes.
-type bounded struct{ http.RoundTripper }
-
-func (b bounded) RoundTrip(r *http.Request) (*http.Response, error) {
-	reply, err := b.RoundTripper.RoundTrip(r)
-	if err == nil {
-		reply.Body = http.MaxBytesReader(nil, reply.Body, maxReplyBytes)
-	}
-	return reply, err
-}
-
-// reaching returns a context in which the libraries use the Dialer. No connection serves two requests, and so none serves two tenants.
-func (s *Service) reaching(ctx context.Context) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(oidc.ClientContext(ctx, &http.Client{
-		Transport: bounded{strict.Transport(&http.Transport{
-			Proxy: s.cfg.Dialer.Proxy, DialContext: s.cfg.Dialer.DialContext, DisableKeepAlives: true,
-			MaxResponseHeaderBytes: maxReplyBytes, TLSHandshakeTimeout: providerTimeout,
-		})},
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		Timeout:       providerTimeout,
-	}), providerTimeout)
-}
 
 func checkURL(raw string) error {
 	u, err := url.Parse(raw)
@@ -77,7 +51,7 @@ func (s *Service) checkReachable(ctx context.Context, raw string) error {
 
 // discover fills in what the issuer's discovery document says. It is read only now, so that a stranger who begins a sign-in causes no request.
 func (s *Service) discover(ctx context.Context, signIn *wire.SignIn) error {
-	ctx, cancel := s.reaching(ctx)
+	ctx, cancel := context.WithTimeout(through(ctx, s.newLine()), providerTimeout)
 	defer cancel()
 	if err := s.checkReachable(ctx, signIn.Issuer); err != nil {
 		return err
@@ -116,41 +90,63 @@ func clientOf(signIn *wire.SignIn, a attempt) *oauth2.Config {
 
 // redeem asks the provider for whom it has given out a code.
 func (s *Service) redeem(ctx context.Context, signIn *wire.SignIn, a attempt, code string) (_ person, err error) {
-	ctx, cancel := s.reaching(ctx)
+	line := s.newLine()
+	defer func() { s.cfg.Limiters.Charge(a.Tenant, httpapi.SignIns, int(line.worked()/workPerAnswer)) }()
+	ctx, cancel := context.WithTimeout(through(ctx, line), providerTimeout)
 	defer cancel()
 	client := clientOf(signIn, a)
 	if client.ClientSecret, err = s.cfg.Ledger.Cipher().Decrypt(signIn.ClientSecret); err != nil {
 		return nil, fmt.Errorf("%w: %v", httpapi.ErrUnavailable, err)
 	}
 	tokens, err := client.Exchange(ctx, code, oauth2.VerifierOption(a.Verifier))
-	if refused, ok := errors.AsType[*oauth2.RetrieveError](err); ok && refused.ErrorCode == "invalid_client" {
-		return nil, refuse("the provider does not accept the tenant's client_id or client_secret; tell your admin")
-	} else if ok && refused.Response.StatusCode < http.StatusInternalServerError {
-		return nil, refuse("the provider does not accept the answer's code, which works once and not for long; sign in again")
-	} else if err != nil {
-		return nil, refuse("the provider cannot be reached, or has failed; sign in again later")
+	if err != nil {
+		return nil, refusalOfCode(err)
 	}
 	provider := (&oidc.ProviderConfig{IssuerURL: signIn.Issuer, JWKSURL: signIn.KeysUrl, UserInfoURL: signIn.UserInfoUrl, Algorithms: []string{
 		oidc.RS256, oidc.RS384, oidc.RS512, oidc.PS256, oidc.PS384, oidc.PS512, oidc.ES256, oidc.ES384, oidc.ES512, oidc.EdDSA,
-	}}).NewProvider(ctx)
+	}}).NewProvider(through(ctx, keysLine{line}))
 	signed, _ := tokens.Extra("id_token").(string)
-	id, err := provider.VerifierContext(ctx, &oidc.Config{ClientID: signIn.ClientId}).Verify(ctx, signed)
+	id, err := provider.Verifier(&oidc.Config{ClientID: signIn.ClientId}).Verify(ctx, signed)
 	var p person
 	if _, expired := errors.AsType[*oidc.TokenExpiredError](err); expired {
 		return nil, refuse("the provider's ID token has expired; its clock may be wrong")
+	} else if line.hadTooManyKeys.Load() {
+		return nil, refuse("the provider serves over %d keys; tell your admin", maxKeys)
 	} else if err != nil || id.Subject == "" || id.Claims(&p) != nil {
 		return nil, refuse("the ID token is not for the tenant's client, or no key that its provider serves has signed it")
 	} else if client, named := p["azp"]; id.Nonce != a.Nonce || named && client != signIn.ClientId {
 		return nil, refuse("the ID token belongs to another sign-in")
 	}
-	if signIn.UserInfoUrl == "" || p[signIn.GroupsClaim] != nil && p.name() != id.Subject {
+	hasGroups := p[signIn.GroupsClaim] != nil
+	if signIn.UserInfoUrl == "" || hasGroups && p.settlesAddress() {
 		return p, nil
 	}
-	// Many providers keep all but the subject out of the ID token.
+	// Many providers keep all but the subject out of the ID token, and some only the word on the address.
 	var more person
-	if info, err := provider.UserInfo(ctx, oauth2.StaticTokenSource(tokens)); err != nil || info.Subject != id.Subject || info.Claims(&more) != nil {
+	info, err := provider.UserInfo(ctx, oauth2.StaticTokenSource(tokens))
+	if err == nil && info.Subject == id.Subject && info.Claims(&more) == nil && more != nil {
+		return p.completedBy(more), nil
+	} else if !hasGroups {
 		return nil, refuse("the provider's userinfo endpoint does not describe the person who has signed in")
 	}
-	maps.Copy(more, p)
-	return more, nil
+	delete(p, "email") // Only the name is in doubt, and the endpoint might have called the address unverified.
+	return p, nil
+}
+
+// refusalOfCode says who can mend a failure of the token endpoint. By RFC 6749, 5.2, a 401 means the client, but some providers give it for a bad code too.
+func refusalOfCode(err error) error {
+	refused, ok := errors.AsType[*oauth2.RetrieveError](err)
+	if !ok {
+		return refuse("the provider cannot be reached, or has failed; sign in again later")
+	}
+	switch status, code := refused.Response.StatusCode, refused.ErrorCode; {
+	case code == "invalid_client", code == "unauthorized_client", status == http.StatusUnauthorized && code != "invalid_grant":
+		return refuse("the provider does not accept the tenant's client_id or client_secret; tell your admin")
+	case status >= http.StatusInternalServerError, status == http.StatusTooManyRequests:
+		return refuse("the provider is busy, or has failed; sign in again later")
+	case code == "invalid_grant":
+		return refuse("the provider does not accept the answer's code, which works once and not for long; sign in again")
+	}
+	return refuse("the provider does not accept the answer's code, with the status %d; sign in again, and if that fails too, "+
+		"have your admin check the client's settings", refused.Response.StatusCode)
 }

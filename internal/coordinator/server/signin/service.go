@@ -52,6 +52,9 @@ func (s *Service) AddRoutes(r *httpapi.Router) {
 		Accepts: httpapi.ProviderAnswer, Key: httpapi.NotKept,
 		Summary: "Trade a provider's answer for a token that expires",
 		Details: "An answer works once, whatever the Idempotency-Key."}, s.finish)
+	httpapi.Add(r, httpapi.Route{ID: "sign-out", Method: http.MethodPost, Path: "/v1/sign-out", Access: httpapi.Reader, Key: httpapi.NotKept,
+		Summary: "End the caller's own token, which a sign-in has given, and the links that it has made",
+		Details: "A repeat gets 401. Any other token gets 422, and stays."}, s.signOut)
 }
 
 // TenantPath names a tenant, and has the address at which the coordinator was called.
