@@ -45,6 +45,9 @@ func (o Origin) replaying(tenant, name string) (_ Origin, ok bool) {
 	u := url.URL{Host: o.host}
 	if o.isLocal() {
 		u.Host = strings.TrimSuffix("localhost:"+u.Port(), ":")
+		if id, _, isBooth := strings.Cut(name, boothMark); tenant == linkTenant && isBooth { // It must be of its frame's site too.
+			u.Host = labelOf(tenant, id) + "." + u.Host
+		}
 	} else if net.ParseIP(u.Hostname()) != nil {
 		return Origin{}, false
 	}
@@ -54,6 +57,7 @@ func (o Origin) replaying(tenant, name string) (_ Origin, ok bool) {
 // framing returns the origin at which a browser gets the frame of a replay link. That is the Origin itself, unless that is local.
 // Then it must be of the same site as the origin that replays (see needsOwnSite), and yet another, since its address has the secret.
 func (o Origin) framing(id string) Origin {
+	id, _, _ = strings.Cut(id, boothMark) // All booths have their frames at one origin.
 	if replaying, _ := o.replaying(linkTenant, id); o.isLocal() {
 		return Origin{o.scheme, "link." + replaying.host}
 	}

@@ -199,7 +199,13 @@ func (r *request) showDates(ctx context.Context, l link) error {
 // showFrame has the status of an archived error, as RFC 7089 asks.
 func (r *request) showFrame(c *collection.Capture, stamp string) error {
 	data := fields{"Capture": r.listingOf(c, stamp), "Loader": "", "Plain": r.path() + "/" + stamp + "id_/" + inLink(c.ReplayURL())}
-	if loader := r.loaderURL(); loader != "" {
+	in, err := r.boothOf(c)
+	if err != nil {
+		return err
+	}
+	data["Booth"] = in.String()
+	r.reply.Header().Set(boothField, in.String())
+	if loader := r.loaderURL(in); loader != "" {
 		data["Loader"] = loader + "#" + stamp + "/" + inLink(c.ReplayURL())
 	}
 	if r.secret != "" {

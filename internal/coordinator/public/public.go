@@ -87,10 +87,12 @@ type request struct {
 	consistency  ledger.Consistency
 	origin       Origin // of the links in the answer
 	tenant, name string
-	secret       string // of the replay link by which it comes, if any
-	hasToken     bool   // it comes by a replay link, and from a user who is signed in
-	wantsData    bool   // it comes from a program, which cannot read a page about a problem
-	forViewer    bool   // it comes from the viewer's service worker
+	secret       string   // of the replay link by which it comes, if any
+	hasToken     bool     // it comes by a replay link, and from a user who is signed in
+	wantsData    bool     // it comes from a program, which cannot read a page about a problem
+	forViewer    bool     // it comes from the viewer's service worker
+	booth        booth    // of the frame that relays it, if its user is signed in
+	boothCrawls  sync.Map // by id: what crawlInBooth has returned
 	collection   *wire.CollectionRecord
 	captures     *collection.Reader
 	originals    *collection.Originals
@@ -166,13 +168,15 @@ func (r *request) serveLink(l link) (err error) {
 	if r.secret != "" {
 		if r.hasToken, err = r.cfg.Links.isSignedIn(r.ctx, r.consistency, r.Request, r.secret); err != nil {
 			return err
+		} else if r.hasToken && r.forViewer {
+			r.booth = parseBooth(r.Header.Get(boothField))
 		}
 	}
 	if r.collection.Access != api.AccessPublic || r.secret != "" {
 		r.reply.Header().Set("X-Robots-Tag", "noindex")
 	}
 	r.blocks, r.captures = r.blocksOf(r.tenant), r.openCaptures()
-	r.originals = r.captures.Originals(r.exists)
+	r.originals = r.captures.Originals(r.isOriginal)
 	defer r.watch()()
 	ctx, cancel := context.WithTimeout(r.ctx, patience)
 	defer cancel()
@@ -218,13 +222,13 @@ func (r *request) path() string {
 	if r.secret != "" && !r.forViewer {
 		return pathOf(linkTenant, r.secret)
 	}
-	return pathOf(r.replayedAs())
+	return pathOf(r.replayedAs(r.booth))
 }
 
 // replayedAs returns the names by which the origin that replays the pages knows the collection.
-func (r *request) replayedAs() (tenant, name string) {
+func (r *request) replayedAs(in booth) (tenant, name string) {
 	if r.secret != "" {
-		return linkTenant, idOf(r.secret)
+		return linkTenant, in.idIn(r.secret)
 	}
 	return r.tenant, r.name
 }

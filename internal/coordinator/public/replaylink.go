@@ -165,7 +165,7 @@ func (r *request) serveReplayLink(secret, rest string) error {
 	r.reply.Header().Set("Referrer-Policy", "no-referrer")
 	if framing := r.cfg.Origin.framing(idOf(secret)); r.Host == framing.host {
 		r.origin = framing
-	} else if r.cfg.Origin.isLocal() && r.loaderURL() != "" && r.Header.Get("Sec-Fetch-Dest") == "document" {
+	} else if r.cfg.Origin.isLocal() && r.loaderURL(booth{}) != "" && r.Header.Get("Sec-Fetch-Dest") == "document" {
 		r.redirect(http.StatusFound, framing.URL(linkTenant, secret)+"/"+rest)
 		return nil
 	}

@@ -162,3 +162,30 @@ func TestADownloadLinkDoesNotOpenALaterCollectionOfItsName(t *testing.T) {
 	laterID, _, _ := strings.Cut(later, "~")
 	get(t, 401, laterID+"~"+signature)
 }
+
+// lab/e2e has the same in a browser.
+func TestTheViewerGetsAWithheldCaptureOnlyInItsBoothAndWithAToken(t *testing.T) {
+	l := open(t)
+	p := l.private("gov")
+	const article, picture, field = frontPage + "illustrated", frontPage + "picture", "Fairshare-Booth"
+	signedIn := func(r *api.CrawlRequest) { r.Headers = crawl.Headers{"Authorization": "secret"} }
+	l.save("gov", article, signedIn)
+	l.save("gov", trial, signedIn)
+	l.save("gov", frontPage+"Case")
+	booths := map[string]string{}
+	for _, page := range []string{article, trial, frontPage + "Case"} {
+		asked := []string{"Authorization", "Bearer " + l.token, "Accept", "text/html"}
+		booths[page] = get(t, 200, get(t, 302, p+"/"+page, asked...).Header.Get("Location"), asked...).Header.Get(field)
+	}
+	for page, booth := range booths {
+		for _, url := range []string{article, picture, trial, frontPage + "Case"} {
+			status := 404
+			if url == page || url == picture && page == article {
+				status = 200
+			}
+			get(t, status, p+"/.captures/2027id_/"+url, "Authorization", "Bearer "+l.token, field, booth, "Accept", "text/html")
+		}
+		get(t, 200, p+"/.captures/2027id_/"+frontPage+"Case", "Authorization", "Bearer "+l.token, field, booth) // as data
+		get(t, 404, p+"/.captures/2027id_/"+article, field, booth)
+	}
+}

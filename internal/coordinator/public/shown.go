@@ -20,12 +20,19 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// exists is the collection.Filter that every lookup begins with. For readers, a crawl that is withheld has no captures,
-// apart from the embeds on which a released one relies. A user who is signed in is shown all.
+// exists is the collection.Filter that every lookup begins with. A user who is signed in is shown all, but archived scripts are not: see booths.go.
 func (r *request) exists(c *collection.Capture) (bool, error) {
-	if r.account.owed.Add(int64(rowCost)); r.hasToken {
+	switch r.account.owed.Add(int64(rowCost)); {
+	case r.booth != booth{}:
+		return r.isInBooth(c)
+	case r.hasToken && !r.forViewer:
 		return true, nil
 	}
+	return r.isOpen(c)
+}
+
+// isOpen reports whether a capture exists for readers. A crawl that is withheld has none, apart from the embeds on which a released one relies.
+func (r *request) isOpen(c *collection.Capture) (bool, error) {
 	signedIn, err := r.wasSignedIn(c)
 	if err != nil || !signedIn || ledger.Ask(r.cfg.Ledger, (*rules.Accounts).IsReleased, c.Crawl) {
 		return err == nil, err
@@ -61,14 +68,19 @@ func (r *request) releasedEmbeds(id string) ([]int64, error) {
 		} else if err != nil || c.Record.Collection != r.collection.GetId() || !crawl.State(c.Record.State).Ended() {
 			continue
 		}
-		needs = append(needs, references[relier])
-		for _, need := range c.Head.GetPosition().GetNeeds() {
-			if need.Crawl == id && !archive.MayBeWidened(need) {
-				needs = append(needs, need)
-			}
-		}
+		needs = append(append(needs, references[relier]), needsOf(&c, id)...)
 	}
 	return archive.EmbedsOf(needs...), nil
+}
+
+// needsOf returns what a crawl's head says that it needs of another crawl, as far as that is exact.
+func needsOf(c *ledger.Crawl, other string) (needs []*wire.Need) {
+	for _, need := range c.Head.GetPosition().GetNeeds() {
+		if need.Crawl == other && !archive.MayBeWidened(need) {
+			needs = append(needs, need)
+		}
+	}
+	return needs
 }
 
 // wasSignedIn reads the record of a crawl that is older than its collection, by their ids. Releases from before

@@ -37,18 +37,18 @@ func withoutModifier(rest string) string {
 }
 
 // loaderURL returns nothing if the cluster has no viewer.
-func (r *request) loaderURL() string {
-	origin, ok := r.cfg.Origin.replaying(r.replayedAs())
+func (r *request) loaderURL(in booth) string {
+	origin, ok := r.cfg.Origin.replaying(r.replayedAs(in))
 	if !ok || r.cfg.ViewerURL == "" {
 		return ""
 	}
-	return origin.String() + loaderPath + slugOf(r.replayedAs())
+	return origin.String() + loaderPath + slugOf(r.replayedAs(in))
 }
 
 // needsOwnSite reports whether a browser must get the frame from the collection's own origin too. Each name
 // below localhost is a site of its own, and browsers may deny a service worker to one site in another's frame.
 func (r *request) needsOwnSite() bool {
-	return r.secret == "" && r.cfg.Origin.isLocal() && r.loaderURL() != "" && !r.cfg.Origin.isReplayingAt(r.Host) && r.Header.Get("Sec-Fetch-Dest") == "document"
+	return r.secret == "" && r.cfg.Origin.isLocal() && r.loaderURL(booth{}) != "" && !r.cfg.Origin.isReplayingAt(r.Host) && r.Header.Get("Sec-Fetch-Dest") == "document"
 }
 
 // serveViewer answers at the origins that replay. Each has one collection, and knows of no other.

@@ -1,6 +1,6 @@
 // Shows the replayed page, and follows it as the reader moves on. Archived scripts can send any message, so none is trusted.
 const frame = document.querySelector("iframe");
-const { loader, plain, home, captures } = frame.dataset;
+const { loader, plain, home, captures, booth } = frame.dataset;
 
 function showPlain() {
   document.querySelector("#plain").hidden = false;
@@ -22,6 +22,14 @@ function follow({ url, stamp, title }) {
   check(new URL(location));
 }
 
+// moveOn loads a frame for a page whose scripts must not run beside these. After a reload, Back would bring the old loader into the new frame.
+let shown = new URL(location);
+function moveOn(link) {
+  if (shown.href.split("#")[0] === link.href.split("#")[0]) return location.reload();
+  history.replaceState(null, "", shown);
+  location.replace(link);
+}
+
 // The viewer reports a page with some date even if there is no capture of it, or if that is blocked.
 let latest;
 async function check(link) {
@@ -29,6 +37,8 @@ async function check(link) {
   const answer = await fetch(link, { method: "HEAD", headers: { Accept: "text/html" } }).catch(() => null);
   if (latest !== link) return;
   const captured = answer?.headers.get("Memento-Datetime");
+  if (captured && (answer.headers.get("Fairshare-Booth") ?? booth) !== booth) return moveOn(link);
+  shown = link;
   if (captured && answer.redirected) document.querySelector("time").textContent = new Date(captured).toISOString().replace(/T(.{8}).*/, " $1 UTC");
   frame.style.visibility = !captured && answer?.status === 451 ? "hidden" : "";
   const lacking = !captured && { 401: "cannot be shown, since this link has ended", 404: "is not in this collection", 451: "has been taken down" }[answer?.status];
@@ -41,6 +51,8 @@ async function relay({ path, method, headers, body }, port) {
   try {
     const url = new URL(captures + path, location);
     if (!captures || !url.pathname.startsWith(captures)) throw new Error("not a capture");
+    headers = new Headers(headers);
+    headers.set("Fairshare-Booth", booth);
     const response = await fetch(url, { method, headers, body, redirect: "error" });
     if (!response.headers.has("Fairshare-Relayable")) return port.postMessage({ status: response.ok ? 502 : response.status });
     const head = { status: response.status, headers: [...response.headers] };
