@@ -62,7 +62,7 @@ func (a *apart) prepare(ctx context.Context) error {
 
 // storesOf returns those in which a name may lie, beginning with the one where it belongs.
 func (a *apart) storesOf(ctx context.Context, name string) ([]Store, error) {
-	namesBaton := strings.HasPrefix(name, namedPrefix)
+	namesBaton := strings.HasPrefix(name, sharedPrefix)
 	if !strings.HasPrefix(name, LedgerPrefix) && !namesBaton {
 		return []Store{a.main}, nil
 	}

@@ -2,7 +2,10 @@ package store_test
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
+	"errors"
+	"fmt"
 	"net/url"
 	"path"
 	"slices"
@@ -109,5 +112,41 @@ func TestAPlainBucketHasNothingToEraseAndNeverTellsAWrongChecksum(t *testing.T) 
 			t.Errorf("%v: the object has %d bytes (%v), and the checksum %x (%v)", c, len(got), err, kept, unknown)
 		}
 		t.Logf("%v: the bucket tells the checksum %x", c, kept)
+	}
+}
+
+func TestAListingAmongVersionsHasTheSameObjects(t *testing.T) {
+	u, _ := newLockingBucket(t)
+	s, writes := open(t, u.String()), store.NewGroup(t.Context())
+	var want []store.Object
+	for i := range 900 { // Pages end within a key's versions, and one has only deleted keys.
+		name, stays := fmt.Sprintf("ended/%04d", i), i%7 == 0 && (i < 100 || i > 850)
+		if stays {
+			want = append(want, store.Object{Name: name, Size: 2})
+		}
+		writes.Go(func(ctx context.Context) error {
+			err := errors.Join(store.Write(ctx, s, name, []byte("1")), s.Delete(ctx, name))
+			if stays || i%3 == 0 {
+				err = errors.Join(err, store.Write(ctx, s, name, []byte("12")))
+			}
+			if !stays {
+				err = errors.Join(err, s.Delete(ctx, name))
+			}
+			return err
+		})
+	}
+	if err := writes.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	for from, after := range []string{"", want[0].Name, want[1].Name + "x"} {
+		var got []store.Object
+		for object, err := range s.List(store.AmongVersions(t.Context()), "ended/", after) {
+			if got = append(got, object); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if !slices.Equal(got, want[from:]) {
+			t.Errorf("after %q it lists %v", after, got)
+		}
 	}
 }

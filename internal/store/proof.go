@@ -249,6 +249,7 @@ func (s *s3) findClaim(ctx context.Context, gw *gateway, client *minio.Core, o *
 // find fails unless a gateway has an empty object.
 func (s *s3) find(ctx context.Context, client *minio.Core, name string) (version string, _ error) {
 	content, info, _, err := client.GetObject(ctx, s.bucket, s.prefix+name, minio.GetObjectOptions{})
+	s.noteVersion(info.VersionID)
 	if err != nil {
 		return "", err
 	}

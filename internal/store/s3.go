@@ -16,6 +16,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -48,7 +49,8 @@ type s3 struct {
 	reserve        bucketReserve
 	proofs         *hedger
 	partBytes      int64
-	buffers        sync.Pool // of *[copyBytes]byte
+	hasVersions    atomic.Bool // some answer has named one
+	buffers        sync.Pool   // of *[copyBytes]byte
 }
 
 func newTransport() *http.Transport {
@@ -237,7 +239,8 @@ func (s *s3) upload(t try, name string, data io.ReaderAt, parts []part) (err err
 	options := minio.PutObjectOptions{DisableContentSha256: true}
 	if p := parts[0]; len(parts) == 1 {
 		options.UserMetadata = map[string]string{checksumHeader: p.checksum()} // The library sends it as a header of that name.
-		_, err := t.client.PutObject(t.ctx, s.bucket, s.prefix+name, body(p), p.size, "", p.digest(), options)
+		stored, err := t.client.PutObject(t.ctx, s.bucket, s.prefix+name, body(p), p.size, "", p.digest(), options)
+		s.noteVersion(stored.VersionID)
 		return err
 	}
 	id, err := t.client.NewMultipartUpload(t.ctx, s.bucket, s.prefix+name,
@@ -309,23 +312,42 @@ func (s *s3) listExact(ctx context.Context, prefix, after string) iter.Seq2[Obje
 	return func(yield func(Object, error) bool) {
 		for after := after; ; {
 			from := after // a try may outlive its call
-			objects, err := call(ctx, s.gateways, 0, proved(s, true, func(t try) ([]Object, error) { return s.page(t, prefix, from, listPage) }))
+			p, err := call(ctx, s.gateways, 0, proved(s, true, func(t try) (listed, error) { return s.nextPage(t, prefix, from) }))
 			if saysAbsent(err) && s.owner.Load() == nil {
 				return // nobody has made the bucket yet
 			} else if err != nil {
 				yield(Object{}, s3Error("list", prefix, err))
 				return
 			}
-			for _, object := range objects {
-				if after = object.Name; !yield(object, nil) {
+			for _, object := range p.objects {
+				if !yield(object, nil) {
 					return
 				}
 			}
-			if len(objects) < listPage {
+			if after = p.next; after == "" {
 				return
 			}
 		}
 	}
+}
+
+// listed is one page of a listing. The next begins after a name, unless that is empty.
+type listed struct {
+	objects []Object
+	next    string
+}
+
+func (s *s3) nextPage(t try, prefix, after string) (p listed, err error) {
+	if t.ctx.Value(amongVersionsKey{}) != nil && s.hasVersions.Load() {
+		if p, err = s.pageOfVersions(t, prefix, after); !hidesVersions(err) {
+			return p, err
+		}
+	}
+	objects, err := s.page(t, prefix, after, listPage)
+	if len(objects) == listPage {
+		return listed{objects, objects[listPage-1].Name}, err
+	}
+	return listed{objects: objects}, err
 }
 
 // page returns limit objects, or fewer if there are no more.

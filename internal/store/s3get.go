@@ -76,6 +76,7 @@ func (s *s3) openRange(reader context.Context, t try, name string, offset, lengt
 	ctx, cancel := context.WithCancel(reader)
 	detach := context.AfterFunc(t.ctx, cancel)
 	content, info, header, err := t.reader().GetObject(ctx, s.bucket, s.prefix+name, options)
+	s.noteVersion(info.VersionID)
 	if !detach() && err == nil {
 		content.Close()
 		err = context.Cause(t.ctx)

@@ -34,6 +34,50 @@ type Locked struct {
 // ErrVersionsHidden means that a bucket does not list its old versions to us. It may have none.
 var ErrVersionsHidden = errors.New("the bucket does not list old versions; if it keeps any, allow s3:ListBucketVersions")
 
+func hidesVersions(err error) bool {
+	response, _ := errors.AsType[minio.ErrorResponse](err)
+	return response.Code == minio.AccessDenied || response.StatusCode == http.StatusNotImplemented
+}
+
+// AmongVersions returns a context for a listing of a folder that may have very many deleted keys. A bucket with versions must
+// step over those, and may never fill a page in time. Its list of versions counts them, so each page of that comes soon.
+func AmongVersions(ctx context.Context) context.Context {
+	return context.WithValue(ctx, amongVersionsKey{}, true)
+}
+
+type amongVersionsKey struct{}
+
+func (s *s3) noteVersion(id string) {
+	if id != "" && id != "null" {
+		s.hasVersions.Store(true)
+	}
+}
+
+// pageOfVersions returns the objects among the next listPage versions. A key's newest version comes first, so the next page can skip its others.
+func (s *s3) pageOfVersions(t try, prefix, after string) (p listed, _ error) {
+	options := minio.ListObjectsOptions{Prefix: s.prefix + prefix, MaxKeys: listPage, Recursive: true, WithVersions: true}
+	if after != "" {
+		options.StartAfter = s.prefix + after
+	}
+	versions, last := 0, after
+	for info := range t.reader().ListObjectsIter(t.ctx, s.bucket, options) {
+		name := strings.TrimPrefix(info.Key, s.prefix)
+		if t.progress(); info.Err != nil {
+			return listed{}, info.Err
+		} else if name <= after {
+			continue
+		}
+		if info.IsLatest && !info.IsDeleteMarker && !strings.HasSuffix(name, "/") {
+			p.objects = append(p.objects, Object{Name: name, Size: info.Size})
+		}
+		if versions, last = versions+1, max(last, name); versions == listPage {
+			p.next = last
+			break
+		}
+	}
+	return p, t.ctx.Err() // The library ends a cancelled listing quietly.
+}
+
 // KeptSum implements Bucket.
 func (s *s3) KeptSum(ctx context.Context, name string) ([]byte, error) {
 	for _, key := range namesOf(name) {
@@ -56,7 +100,7 @@ func (s *s3) KeptSum(ctx context.Context, name string) ([]byte, error) {
 // EraseDeleted implements Bucket. An object's delete marker goes last, since without that its newest version would be the object again.
 func (s *s3) EraseDeleted(ctx context.Context, prefix string, spared func(name string) bool) (locked Locked, _ error) {
 	byKey, err := call(ctx, s.gateways, 0, proved(s, true, func(t try) (map[string][]version, error) { return s.deletedVersions(t, prefix) }))
-	if response, _ := errors.AsType[minio.ErrorResponse](err); response.Code == minio.AccessDenied || response.StatusCode == http.StatusNotImplemented {
+	if hidesVersions(err) {
 		return locked, ErrVersionsHidden
 	} else if err != nil {
 		return locked, s3Error("list the versions of", prefix, err)

@@ -22,11 +22,42 @@ type Mirror struct {
 
 // Update gives each side the segments that it lacks, and deletes from the replica those whose successors it has.
 // It goes by their names alone, unless it is to read them all.
-func (m Mirror) Update(ctx context.Context, readAll bool) (failed error) {
+func (m Mirror) Update(ctx context.Context, readAll bool) error {
 	segments, err := m.segments(ctx, func(ours, theirs bool) bool { return ours != theirs || readAll })
 	if err != nil {
 		return err
 	}
+	return m.updateAll(ctx, segments)
+}
+
+// CopyNew gives the replica the segments of the catalog's versions after one, and up to another. It lists only those, and only in the store.
+func (m Mirror) CopyNew(ctx context.Context, after, upTo int64) error {
+	segments := map[string]bool{}
+	for object, err := range m.Store.List(ctx, segmentsPrefix, tree.Name(segmentsPrefix, after+1)) {
+		if err != nil {
+			return err
+		} else if object.Name >= tree.Name(segmentsPrefix, upTo+1) {
+			break
+		}
+		segments[strings.TrimSuffix(object.Name, tree.Twin)] = true
+	}
+	return m.updateAll(ctx, slices.Sorted(maps.Keys(segments)))
+}
+
+// CopyRecord gives the replica the segment of one crawl, if that has left the ledger.
+func (m Mirror) CopyRecord(ctx context.Context, id string) error {
+	var entries map[string]*wire.CatalogEntry
+	err := m.withIndex(ctx, func(x index, _ *wire.Catalog) (err error) {
+		entries, err = x.entries(ctx, id)
+		return err
+	})
+	if err != nil || entries[id] == nil {
+		return err
+	}
+	return m.update(ctx, entries[id].Segment)
+}
+
+func (m Mirror) updateAll(ctx context.Context, segments []string) (failed error) {
 	for some := range slices.Chunk(segments, oldAtOnce) {
 		if err := tree.Each(len(some), func(i int) error { return m.update(ctx, some[i]) }); err != nil {
 			failed = err

@@ -41,8 +41,8 @@ func (c Catalog) folders(ctx context.Context, wanted func(id string) bool) (map[
 			} else if object.Name > r[1] || time.Since(began) > searchPatience {
 				break
 			}
-			if id, name, _ := strings.Cut(object.Name[len(archive.Prefix):], "/"); IsID(id) && wanted(id) {
-				if !strings.HasPrefix(name, id) || !strings.HasSuffix(name, ".warc.gz") {
+			if id, _, _ := strings.Cut(object.Name[len(archive.Prefix):], "/"); IsID(id) && wanted(id) {
+				if !beginsWithInfo(id, object.Name) {
 					object = found[id]
 				}
 				found[id] = object
@@ -54,21 +54,40 @@ func (c Catalog) folders(ctx context.Context, wanted func(id string) bool) (map[
 
 var operatorField = regexp.MustCompile("\r\noperator: ([^\r]+)\r\n")
 
+// beginsWithInfo reports whether an object in a crawl's folder begins with a warcinfo record of ours.
+func beginsWithInfo(id, name string) bool {
+	return strings.HasPrefix(name, archive.Folder(id)+id) && strings.HasSuffix(name, ".warc.gz")
+}
+
 // tenantIn returns the one that a file's warcinfo record names, or "" if that cannot be read. The record is not compressed.
-func (c Catalog) tenantIn(ctx context.Context, warc store.Object) string {
+func tenantIn(ctx context.Context, s store.Store, warc store.Object) (string, error) {
 	if warc.Size == 0 {
-		return ""
+		return "", nil
 	}
-	body, err := c.Store.Get(ctx, warc.Name, 0, min(warc.Size, 2<<10))
+	body, err := s.Get(ctx, warc.Name, 0, min(warc.Size, 2<<10))
 	if err != nil {
-		return ""
+		return "", err
 	}
 	defer body.Close()
-	start, _ := io.ReadAll(body) // A part may do.
-	if match := operatorField.FindSubmatch(start); match != nil {
-		return string(match[1])
+	start, err := io.ReadAll(body)
+	if match := operatorField.FindSubmatch(start); match != nil { // A part may do.
+		return string(match[1]), nil
 	}
-	return ""
+	return "", err
+}
+
+// TenantOfFolder returns the one that the files of a crawl name, or "" if none of them tells.
+func TenantOfFolder(ctx context.Context, s store.Store, id string) (string, error) {
+	for object, err := range s.List(ctx, archive.Folder(id), "") {
+		var tenant string
+		if err == nil && beginsWithInfo(id, object.Name) {
+			tenant, err = tenantIn(ctx, s, object)
+		}
+		if tenant != "" || unlessDamage(err) != nil && !store.IsWithheld(err) {
+			return tenant, err
+		}
+	}
+	return "", nil
 }
 
 // enterVanished follows the mending of all entries that segments tell of.
@@ -106,8 +125,9 @@ func (c *change) enterFolder(ctx context.Context, id string, warc store.Object) 
 		return unlessDamage(err)
 	}
 	charged, err := c.sealedBytes(ctx, id)
+	tenant, _ := tenantIn(ctx, c.Store, warc) // Without one, it may be any tenant's.
 	c.before[id] = nil
-	c.after[id] = &wire.CatalogEntry{Tenant: c.tenantIn(ctx, warc), Segment: unknownSegment, Charged: charged, Unlisted: true, Tags: []string{string(crawl.Finished)}}
+	c.after[id] = &wire.CatalogEntry{Tenant: tenant, Segment: unknownSegment, Charged: charged, Unlisted: true, Tags: []string{string(crawl.Finished)}}
 	if ledger.Ask(c.Ledger, (*rules.Catalog).IsKept, id) {
 		c.hide(id)
 	}

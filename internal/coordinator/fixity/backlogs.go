@@ -4,32 +4,53 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/harborlight/fairshare/internal/archive/backlogs"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// theBacklogs stands for them among the crawls with which the replica is behind.
-const theBacklogs = "backlogs"
+// These stand for the collections' backlogs among the crawls with which the replica is behind: those of this term's changes, and all.
+const newBacklogs, allBacklogs = "new backlogs", "all backlogs"
 
-// mirrorBacklogs compares the names of the collections' backlogs with those in the replica. The leader restores one when it finds it lost.
-func (r *replicator) mirrorBacklogs(ctx context.Context) error {
-	began := time.Now()
-	if err := r.copyBacklogs(ctx); err != nil {
-		r.await(theBacklogs)
-		wait.Sleep(ctx, failureRest)
-		return err
+// uncopiedBacklogs returns the present lists that this term has yet to copy, and the names of all.
+func (r *replicator) uncopiedBacklogs() (lists []*wire.Ref, all map[string]bool) {
+	r.mu.Lock()
+	copied := r.copiedBacklogs
+	r.mu.Unlock()
+	all = map[string]bool{}
+	for _, ref := range ledger.View(r.Ledger, (*rules.Collections).BacklogLists) {
+		if all[ref.Object] = true; !copied[ref.Object] {
+			lists = append(lists, ref)
+		}
 	}
-	r.arrived(theBacklogs)
-	wait.Sleep(ctx, max(probeInterval, 20*time.Since(began)))
+	return lists, all
+}
+
+// copyNewBacklogs follows each change of a backlog.
+func (r *replicator) copyNewBacklogs(ctx context.Context) (failures error) {
+	lists, copied := r.uncopiedBacklogs()
+	for _, ref := range lists {
+		if _, err := backlogs.Mirror(ctx, r.Store, r.replica, ref); err != nil {
+			failures, copied[ref.Object] = errors.Join(failures, err), false
+		}
+	}
+	r.mu.Lock()
+	r.copiedBacklogs = copied
+	r.mu.Unlock()
+	if failures != nil {
+		wait.Sleep(ctx, failureRest)
+		return failures
+	}
+	r.arrived(newBacklogs)
 	return nil
 }
 
-// copyBacklogs lists the replica before it reads the ledger. So a list that it does not find there has been replaced for good.
-func (r *replicator) copyBacklogs(ctx context.Context) error {
+// compareBacklogs compares the names of all lists with those in the replica. The leader restores one when it finds it lost.
+// It lists the replica before it reads the ledger. So a list that it does not find there has been replaced for good.
+func (r *replicator) compareBacklogs(ctx context.Context) error {
 	names, err := r.replica.names(ctx, rules.CollectionsPrefix)
 	if err != nil {
 		return err

@@ -13,7 +13,6 @@ import (
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/store"
-	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
 const (
@@ -59,7 +58,7 @@ func (r *replicator) eraseVersions(ctx context.Context, id string, isNeeded func
 // It rests for a hundred times as long as its listing takes.
 func (r *replicator) eraseUnlocked(ctx context.Context) (failures error) {
 	began := time.Now()
-	defer func() { wait.Sleep(ctx, max(locksInterval, 100*time.Since(began))) }()
+	defer func() { r.lockRests.take(ctx, time.Since(began)) }()
 	for c, err := range catalog.LockedCopies(ctx, r.Store, "", "") {
 		if err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"strings"
 	"sync"
 	"time"
@@ -79,6 +80,11 @@ func (o *ownedReplica) await(ctx context.Context) error {
 		return err
 	}
 	return o.await(ctx)
+}
+
+// List gets through the keys that years of replaced records and deleted crawls leave in a bucket with versions.
+func (o *ownedReplica) List(ctx context.Context, prefix, after string) iter.Seq2[store.Object, error] {
+	return o.Store.List(store.AmongVersions(ctx), prefix, after)
 }
 
 func (o *ownedReplica) Put(ctx context.Context, name string, data io.ReaderAt, size int64) error {

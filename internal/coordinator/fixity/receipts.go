@@ -61,6 +61,11 @@ func (k *keeper) copy(ctx context.Context, c ledger.Crawl, known []*wire.SealedF
 		}
 		return k.lacksReceipt(ctx, it)
 	}
+	if len(c.Files) > 0 || c.Head.GetPosition().GetImport() != nil {
+		if err := k.noteOwner(ctx, c); err != nil {
+			return err
+		}
+	}
 	begun, missed := false, 0
 	err := walkWith(counting(&missed, k.reader(ctx)), c, lacks, func(it item) error {
 		if begun && time.Now().After(end) {

@@ -13,6 +13,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -50,6 +51,8 @@ type replicator struct {
 	probed             time.Time
 	owned              *ownedReplica
 	hiddenVersions     sync.Once
+	lockRests          rests
+	copiedVersion      atomic.Int64 // of the catalog. What was there when the term began is left to compareRecords
 
 	mu        sync.Mutex
 	copied    map[string]rules.Copyables // of the crawls in the ledger
@@ -57,6 +60,8 @@ type replicator struct {
 	tried     map[string]time.Time       // to restore, by object
 	resting   map[string]time.Time       // until when, by crawl that could not be read
 	inherited time.Time                  // since when the last term was behind, until this one has seen what is owed
+
+	copiedBacklogs map[string]bool // like copiedVersion. It is replaced, and never changed
 }
 
 func (k *keeper) startReplicating(ctx context.Context) {
@@ -67,17 +72,21 @@ func (k *keeper) startReplicating(ctx context.Context) {
 	if record, _ := ledger.View2(k.Ledger, (*rules.Checks).Replica); record.GetBehindSince() != 0 {
 		r.inherited = time.Unix(0, record.BehindSince)
 	}
+	r.lockRests = rests{least: locksInterval, times: 100}
+	r.copiedVersion.Store(r.catalogVersion())
+	_, r.copiedBacklogs = r.uncopiedBacklogs()
 	r.owned = newOwnedReplica(k.Store, r.leash)
 	k.replica = newSide(r.owned, func(ctx context.Context) error { return r.answers(ctx, r.leash) })
 	k.running.Go(func() {
 		_ = contain.Do(func() error { return r.connect(ctx) }) // at once, so that the term's first check can restore
 		k.repeat(ctx, "reach the replica", r.connect)
 	})
-	k.repeat(ctx, "note how far the replica is behind", r.noteLag)
 	for name, step := range map[string]func(context.Context) error{
 		"copy to the replica": r.follow, "fill the replica": r.fill, "restore damaged objects": r.restore,
-		"copy ended crawls' records": r.mirrorRecords, "check ended crawls' records": r.checkRecords, "renew the replica's baton": r.owned.renew,
-		"copy backlogs": r.mirrorBacklogs, "erase copies whose locks have ended": r.eraseUnlocked,
+		"copy ended crawls' records": r.copyNewRecords, "compare ended crawls' records": r.comparing(allRecords, r.compareRecords),
+		"check ended crawls' records": r.checkRecords, "renew the replica's baton": r.owned.renew,
+		"copy backlogs": r.copyNewBacklogs, "compare backlogs": r.comparing(allBacklogs, r.compareBacklogs),
+		"erase copies whose locks have ended": r.eraseUnlocked, "erase deleted tenants' unknown crawls": r.eraseUnknown,
 	} {
 		k.repeat(ctx, name, func(ctx context.Context) error {
 			if k.second() == nil {
@@ -86,6 +95,7 @@ func (k *keeper) startReplicating(ctx context.Context) {
 			return step(ctx)
 		})
 	}
+	k.repeat(ctx, "note how far the replica is behind", r.noteLag)
 }
 
 // identity is not the store's own, so that neither passes for the other.
@@ -203,7 +213,14 @@ func (r *replicator) rest(id string) {
 	r.resting[id] = time.Now().Add(min(time.Since(r.waiting[id])/8, restoreRest))
 }
 
+// noteLag looks for new records and backlogs itself, so the lag counts from their change, whatever their copiers are doing.
 func (r *replicator) noteLag(ctx context.Context) error {
+	if r.catalogVersion() > r.copiedVersion.Load() {
+		r.await(newRecords)
+	}
+	if lists, _ := r.uncopiedBacklogs(); len(lists) > 0 {
+		r.await(newBacklogs)
+	}
 	r.mu.Lock()
 	since := slices.MinFunc(slices.AppendSeq([]time.Time{cmp.Or(r.inherited, time.Now())}, maps.Values(r.waiting)), time.Time.Compare)
 	r.mu.Unlock()
@@ -307,10 +324,14 @@ func (r *replicator) prune(ctx context.Context, id string) error {
 		return err
 	}
 	// No receipt may outlast its objects, since a backup can bring the crawl back.
-	if err := r.replica.deleteAll(ctx, slices.DeleteFunc(receipts, isNeeded)); err != nil {
+	receipts = slices.DeleteFunc(receipts, isNeeded)
+	if err := r.replica.deleteAll(ctx, slices.DeleteFunc(slices.Clone(receipts), isOwnerNote)); err != nil {
 		return err
 	}
 	if err := store.DeleteListed(ctx, r.replica, archive.Folder(id), slices.DeleteFunc(objects, isNeeded), r.replica.deleteAll); err != nil {
+		return err
+	}
+	if err := r.replica.deleteAll(ctx, slices.DeleteFunc(receipts, func(name string) bool { return !isOwnerNote(name) })); err != nil {
 		return err
 	}
 	return r.eraseVersions(ctx, id, isNeeded)
@@ -322,6 +343,9 @@ func (r *replicator) stillNeeds(ctx context.Context, id string) (func(name strin
 	c, err := r.catalog.Needed(ctx, "", id)
 	if err == nil {
 		needed, err = r.namesOf(ctx, c, func(item) bool { return true })
+	}
+	if len(needed) > 0 {
+		needed[ownerNote(c)] = true
 	}
 	if pack.IsDamage(err) { // It all goes with the crawl.
 		return nil, nil
@@ -385,6 +409,10 @@ func (r *replicator) fill(ctx context.Context) error {
 			})
 		}
 		if err = errors.Join(err, crawls.Wait()); err == nil {
+			isKnown := func(id string) bool { _, known := deleted[id]; return known }
+			err = r.findUnknown(ctx, was.From, page.Next, isKnown)
+		}
+		if err == nil {
 			err = r.edit(ctx, func(record *wire.Replica) {
 				if record.Overflows == was.Overflows {
 					record.From, record.Filled = page.Next, page.Next == ""

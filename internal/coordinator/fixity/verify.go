@@ -65,6 +65,12 @@ func (k *keeper) verify(ctx context.Context, tenant string, end time.Time) (bool
 	if check.Findings = was.Findings.Plus(b.found); ended && check.Findings.Damaged+check.Findings.Cold == 0 && pack.AllSealed(c.Head) {
 		k.complain(ctx, "clear a sound crawl", k.clear(ctx, id))
 	}
+	if ended && k.second() != nil {
+		if err := k.mirror().CopyRecord(ctx, id); err != nil { // Without its record, a crawl's copy cannot be opened.
+			k.complain(ctx, "copy a crawl's record", err)
+			check.Findings.Replicated, check.Findings.ColdReplicated = 0, 0
+		}
+	}
 	return true, k.Term.Update(ctx, func(s *rules.State, t *rules.Tx) { s.Checks.AdvanceCheck(t, id, tenant, check, ended) })
 }
 
