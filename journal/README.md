@@ -300,6 +300,9 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 355 | [Slow downloads and imports](355-slow-downloads-and-imports.md) |
 | 358 | [Usage by month](358-usage-by-month.md) |
 | 359 | [The audit trail](359-the-audit-trail.md) |
+| 440 | [Any key makes a low tree, and tall tables are read whole](440-tall-tables.md) |
+| 441 | [A panic fails only its own work](441-containing-panics.md) |
+| 442 | [A replica outlasts its deleted keys](442-deleted-keys-in-a-replica.md) |
 | 450 | [Dividing a shared schedule](450-dividing-a-shared-schedule.md) |
 | 400 | [Bootstrap tells histories apart by committed marks](400-committed-marks.md) |
 

@@ -311,10 +311,15 @@ func (v *View) blaming(ctx context.Context, table index.Rows, file, through *wir
 
 type lateKey string
 
-// lateTable returns the table of a file that was sealed without one, or whose own is damaged. The first node that needs it reads the file,
+// serves reports whether a late table need not be made again.
+func (x *Index) serves(root *wire.Ref) bool {
+	return !x.isDamaged(root) && !x.tables.IsKnownAsTall(root)
+}
+
+// lateTable returns the table of a file that was sealed without one, or whose own is damaged or tall. The first node that needs it reads the file,
 // and leaves the table beside it for all. That goes on after giveUp has delivered, when it returns nil.
 func (x *Index) lateTable(ctx context.Context, file *wire.SealedFile, base int64, giveUp <-chan time.Time) (*wire.Ref, error) {
-	if root, ok := x.cache.Get(lateKey(file.Object)).(*wire.Ref); ok && !x.isDamaged(root) {
+	if root, ok := x.cache.Get(lateKey(file.Object)).(*wire.Ref); ok && x.serves(root) {
 		return root, nil
 	}
 	done := x.late.DoChan(file.Object, func() (any, error) {
@@ -345,11 +350,15 @@ func (x *Index) findOrMakeTable(ctx context.Context, file *wire.SealedFile, base
 	if err != nil && !errors.Is(err, store.ErrNotFound) {
 		return nil, err
 	}
-	if proto.Unmarshal(data, root) == nil && strings.HasPrefix(root.Object, file.Object) && !x.isDamaged(root) {
+	if proto.Unmarshal(data, root) == nil && strings.HasPrefix(root.Object, file.Object) && x.serves(root) {
 		return root, nil
 	}
 	replaces := err == nil
-	batch, err := x.scanFile(ctx, file, base)
+	entries := x.scanFile
+	if x.hasTable(file) {
+		entries = x.rowsOfTall
+	}
+	batch, err := entries(ctx, file, base)
 	if err == nil {
 		root, err = index.NewWriter(ctx, x.store, file.Object+".index-"+rand.Text(), func(work func()) { work() }).Write(batch.AllRows()...)
 	}

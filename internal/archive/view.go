@@ -124,14 +124,8 @@ func (v *View) addFiles(ctx context.Context, files []*wire.SealedFile) error {
 		case p.start >= v.Version:
 		case file.Parts == nil:
 			err = v.addFile(ctx, p)
-		case v.index.hasTable(file) && p.end <= v.Version:
-			v.stretches = append(v.stretches, p)
 		default:
-			var parts []*wire.SealedFile
-			parts, err = readParts(ctx, v.index.store, file)
-			if err == nil {
-				err = v.addFiles(ctx, parts)
-			}
+			err = v.addVolume(ctx, p)
 		}
 		if err != nil {
 			return err
@@ -140,14 +134,31 @@ func (v *View) addFiles(ctx context.Context, files []*wire.SealedFile) error {
 	return nil
 }
 
+func (v *View) addVolume(ctx context.Context, p stretch) error {
+	if p.end <= v.Version {
+		if isWhole, err := v.index.hasWholeTable(ctx, p.file); err != nil {
+			return err
+		} else if isWhole {
+			v.stretches = append(v.stretches, p)
+			return nil
+		}
+	}
+	parts, err := readParts(ctx, v.index.store, p.file)
+	if err != nil {
+		return err
+	}
+	return v.addFiles(ctx, parts)
+}
+
 func (v *View) addFile(ctx context.Context, p stretch) error {
-	if !v.index.hasTable(p.file) {
+	if hasTable := v.index.hasTable(p.file); !hasTable || v.index.tables.IsKnownAsTall(p.file.Index) {
 		root, err := v.index.lateTable(ctx, p.file, v.base, v.giveUp)
-		if root == nil {
+		if root != nil && err == nil {
+			p.file = proto.CloneOf(p.file)
+			p.file.Index = root
+		} else if !hasTable { // A tall one will do.
 			return cmp.Or[error](err, &Unindexed{p.start})
 		}
-		p.file = proto.CloneOf(p.file)
-		p.file.Index = root
 	}
 	if p.end > v.Version { // only rows by offset can be cut off there, so the others are made anew
 		p.batch = index.NewBatch(p.start)

@@ -57,8 +57,10 @@ func (s Sealer) writeVolume(ctx context.Context, job *wire.Job, indexed bool) (*
 	first, last := job.Merge[0], job.Merge[len(job.Merge)-1]
 	volume := &wire.SealedFile{
 		Object: uniqueName(volumePrefix(job.Crawl), first.Start), Start: first.Start, Length: fileEnd(last) - first.Start, Digests: last.Digests,
+		ReadWhole: true,
 	}
 	for _, part := range job.Merge {
+		volume.ReadWhole = volume.ReadWhole && (part.Parts == nil || part.ReadWhole)
 		volume.SealedUnix, volume.Level = max(volume.SealedUnix, part.SealedUnix), max(volume.Level, part.Level+1)
 	}
 	list, err := proto.Marshal(&wire.Volume{Parts: job.Merge})

@@ -942,10 +942,11 @@ type CollectionTable struct {
 	Urls          int64                  `protobuf:"varint,4,opt,name=urls,proto3" json:"urls,omitempty"`       // likewise
 	Lowest        string                 `protobuf:"bytes,5,opt,name=lowest,proto3" json:"lowest,omitempty"`    // of their ids
 	Highest       string                 `protobuf:"bytes,6,opt,name=highest,proto3" json:"highest,omitempty"`
-	Struck        []byte                 `protobuf:"bytes,7,opt,name=struck,proto3" json:"struck,omitempty"`                      // a bit for each member whose rows no longer count
-	StruckAt      int64                  `protobuf:"varint,8,opt,name=struck_at,json=struckAt,proto3" json:"struck_at,omitempty"` // when the first was set
-	Totals        *MemberTotals          `protobuf:"bytes,9,opt,name=totals,proto3" json:"totals,omitempty"`                      // of the others
-	ByTime        bool                   `protobuf:"varint,20,opt,name=by_time,json=byTime,proto3" json:"by_time,omitempty"`      // its pages are in the order of their own times. Format 8 went by the ends of their crawls
+	Struck        []byte                 `protobuf:"bytes,7,opt,name=struck,proto3" json:"struck,omitempty"`                          // a bit for each member whose rows no longer count
+	StruckAt      int64                  `protobuf:"varint,8,opt,name=struck_at,json=struckAt,proto3" json:"struck_at,omitempty"`     // when the first was set
+	Totals        *MemberTotals          `protobuf:"bytes,9,opt,name=totals,proto3" json:"totals,omitempty"`                          // of the others
+	ByTime        bool                   `protobuf:"varint,20,opt,name=by_time,json=byTime,proto3" json:"by_time,omitempty"`          // its pages are in the order of their own times. Format 8 went by the ends of their crawls
+	ReadWhole     bool                   `protobuf:"varint,21,opt,name=read_whole,json=readWhole,proto3" json:"read_whole,omitempty"` // it is known to lack no rows. Formats before 15 misread tall tables
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1046,6 +1047,13 @@ func (x *CollectionTable) GetTotals() *MemberTotals {
 func (x *CollectionTable) GetByTime() bool {
 	if x != nil {
 		return x.ByTime
+	}
+	return false
+}
+
+func (x *CollectionTable) GetReadWhole() bool {
+	if x != nil {
+		return x.ReadWhole
 	}
 	return false
 }
@@ -1401,7 +1409,7 @@ const file_collection_proto_rawDesc = "" +
 	"\x04urls\x18\x02 \x01(\x03R\x04urls\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x14\n" +
 	"\x05first\x18\x04 \x01(\x03R\x05first\x12\x12\n" +
-	"\x04last\x18\x05 \x01(\x03R\x04last\"\xa8\x02\n" +
+	"\x04last\x18\x05 \x01(\x03R\x04last\"\xc7\x02\n" +
 	"\x0fCollectionTable\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
 	"\x04root\x18\x02 \x01(\v2\x0e.fairshare.RefR\x04root\x12\x18\n" +
@@ -1412,7 +1420,9 @@ const file_collection_proto_rawDesc = "" +
 	"\x06struck\x18\a \x01(\fR\x06struck\x12\x1b\n" +
 	"\tstruck_at\x18\b \x01(\x03R\bstruckAt\x12/\n" +
 	"\x06totals\x18\t \x01(\v2\x17.fairshare.MemberTotalsR\x06totals\x12\x17\n" +
-	"\aby_time\x18\x14 \x01(\bR\x06byTime\"\xd1\x03\n" +
+	"\aby_time\x18\x14 \x01(\bR\x06byTime\x12\x1d\n" +
+	"\n" +
+	"read_whole\x18\x15 \x01(\bR\treadWhole\"\xd1\x03\n" +
 	"\x12CollectionManifest\x122\n" +
 	"\x06tables\x18\x01 \x03(\v2\x1a.fairshare.CollectionTableR\x06tables\x127\n" +
 	"\vmemberships\x18\x02 \x03(\v2\x15.fairshare.MembershipR\vmemberships\x12(\n" +

@@ -3962,9 +3962,10 @@ type SealedFile struct {
 	HasListing  bool                   `protobuf:"varint,40,opt,name=has_listing,json=hasListing,proto3" json:"has_listing,omitempty"` // it is the first of a deleted crawl, and its index stands for all: see archive.Index.List
 	CutFrom     string                 `protobuf:"bytes,41,opt,name=cut_from,json=cutFrom,proto3" json:"cut_from,omitempty"`           // if thinning has copied it: the name of the file that was sealed with it, without .warc.gz
 	// A volume has these too, and of the above only start, length, index, digests, and the latest sealed_unix.
-	Parts         *Ref    `protobuf:"bytes,11,opt,name=parts,proto3" json:"parts,omitempty"`   // a Volume
-	Level         int32   `protobuf:"varint,12,opt,name=level,proto3" json:"level,omitempty"`  // one more than that of its highest part
-	Layout        *Layout `protobuf:"bytes,20,opt,name=layout,proto3" json:"layout,omitempty"` // if some of the run lies in extents. It then has no md5, sha1, crcs or digests
+	Parts         *Ref    `protobuf:"bytes,11,opt,name=parts,proto3" json:"parts,omitempty"`                           // a Volume
+	Level         int32   `protobuf:"varint,12,opt,name=level,proto3" json:"level,omitempty"`                          // one more than that of its highest part
+	ReadWhole     bool    `protobuf:"varint,13,opt,name=read_whole,json=readWhole,proto3" json:"read_whole,omitempty"` // no format before 15, which misread tall tables, has merged any of its rows
+	Layout        *Layout `protobuf:"bytes,20,opt,name=layout,proto3" json:"layout,omitempty"`                         // if some of the run lies in extents. It then has no md5, sha1, crcs or digests
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4095,6 +4096,13 @@ func (x *SealedFile) GetLevel() int32 {
 		return x.Level
 	}
 	return 0
+}
+
+func (x *SealedFile) GetReadWhole() bool {
+	if x != nil {
+		return x.ReadWhole
+	}
+	return false
 }
 
 func (x *SealedFile) GetLayout() *Layout {
@@ -5075,7 +5083,7 @@ const file_head_proto_rawDesc = "" +
 	"\x05rules\x18\x02 \x01(\fR\x05rules\x12!\n" +
 	"\fexpires_unix\x18\x03 \x01(\x03R\vexpiresUnix\x12\x1d\n" +
 	"\n" +
-	"for_embeds\x18\t \x01(\bR\tforEmbeds\"\xc7\x03\n" +
+	"for_embeds\x18\t \x01(\bR\tforEmbeds\"\xe6\x03\n" +
 	"\n" +
 	"SealedFile\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x14\n" +
@@ -5094,7 +5102,9 @@ const file_head_proto_rawDesc = "" +
 	"hasListing\x12\x19\n" +
 	"\bcut_from\x18) \x01(\tR\acutFrom\x12$\n" +
 	"\x05parts\x18\v \x01(\v2\x0e.fairshare.RefR\x05parts\x12\x14\n" +
-	"\x05level\x18\f \x01(\x05R\x05level\x12)\n" +
+	"\x05level\x18\f \x01(\x05R\x05level\x12\x1d\n" +
+	"\n" +
+	"read_whole\x18\r \x01(\bR\treadWhole\x12)\n" +
 	"\x06layout\x18\x14 \x01(\v2\x11.fairshare.LayoutR\x06layout\"\x88\x01\n" +
 	"\x06Layout\x12$\n" +
 	"\x05spans\x18\x01 \x01(\v2\x0e.fairshare.RefR\x05spans\x12+\n" +

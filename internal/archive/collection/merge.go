@@ -40,11 +40,11 @@ func (g Merger) Merge(ctx context.Context, name string, m Merge) (*wire.Collecti
 	if err != nil {
 		return nil, err
 	}
-	table := &wire.CollectionTable{Name: name, Totals: new(wire.MemberTotals), ByTime: true}
+	table := &wire.CollectionTable{Name: name, Totals: new(wire.MemberTotals), ByTime: true, ReadWhole: true}
 	var parts []indexPart
 	var sources []index.Rows
 	for _, t := range m.Tables {
-		table.ByTime = table.ByTime && t.ByTime
+		table.ByTime, table.ReadWhole = table.ByTime && t.ByTime, table.ReadWhole && t.ReadWhole
 		p := &renumbering{tablePart: tablePart{CollectionTable: t, reader: g.Index.Tables()}, numbers: make([]int32, t.Members)}
 		parts, sources = append(parts, p), append(sources, p.enter(ctx, table))
 	}

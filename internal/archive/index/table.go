@@ -237,6 +237,7 @@ func (s *walk) enter(b *block) bool {
 	if b.isLeaf {
 		return s.visit(b)
 	}
+	s.noteHeight(s.table, b)
 	// A key may repeat, so the child before the first that begins with it may have it too.
 	children := s.inOrder(b.rows[max(0, search(b.rows, s.from)-1):search(b.rows, s.until)])
 	for len(children) > 0 {

@@ -17,6 +17,36 @@ func isUnmarkedLeaf(b *block) bool {
 	return b.level == 0 && (len(b.rows) == 0 || slices.ContainsFunc(b.rows, isOwn))
 }
 
+const (
+	// tallLevel is more than any table of short keys has.
+	tallLevel = 32
+	// misreadHeight is the lowest that was misread. Such a table has over 30,000 blocks, of at least ten bytes.
+	misreadHeight, leastMisreadBytes = 256, 300_000
+)
+
+type tallKey string
+
+// noteHeight remembers a table in which a block of a high level has been met.
+func (r Reader) noteHeight(table string, b *block) {
+	if b.level >= tallLevel {
+		r.cache.Put(tallKey(table), true, 0)
+	}
+}
+
+// IsKnownAsTall reports whether a table has lately been read, and was tall. A scan of that takes very long.
+func (r Reader) IsKnownAsTall(root *wire.Ref) bool {
+	return r.cache.Get(tallKey(Name(root.GetObject()))) != nil
+}
+
+// WasMisread reports whether those formats took some of a table's inner blocks for leaves.
+func (r Reader) WasMisread(ctx context.Context, root *wire.Ref) (bool, error) {
+	if len(Objects(root)) == 1 && root.Offset < leastMisreadBytes {
+		return false, nil
+	}
+	height, err := r.Height(ctx, root)
+	return height >= misreadHeight, err
+}
+
 // Height returns how many levels of a table lie above its leaves.
 func (r Reader) Height(ctx context.Context, root *wire.Ref) (int, error) {
 	s := &walk{table: Name(root.Object)}
@@ -25,6 +55,7 @@ func (r Reader) Height(ctx context.Context, root *wire.Ref) (int, error) {
 		if err != nil || b.isLeaf {
 			return height, err
 		}
+		r.noteHeight(s.table, b)
 		ref = s.child(b.rows[0])
 	}
 }

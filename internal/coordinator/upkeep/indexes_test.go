@@ -343,3 +343,32 @@ func TestAnOlderReleasesCrawlsJoinACollectionBeforeTheirRecordsHaveMoved(t *test
 		})
 	}
 }
+
+func TestATableOfFormat14IsMadeAgainOnlyIfItMayLackCaptures(t *testing.T) {
+	simulate(t, 1, upkeep.Policy{KeepEnded: time.Second, Grace: time.Minute}, func(w *world) {
+		l := w.library("library", "sound", "misread")
+		tablesOf := func(name string) []*wire.CollectionTable {
+			return must(ledger.Ask2(l.ledger, (*rules.Collections).Index, l.collection(name).Record.Id)).Tables
+		}
+		for _, name := range []string{"sound", "misread"} {
+			for range 4 {
+				l.crawl(name, 10, wire.Ending_FINISH)
+			}
+			l.await("the crawls are merged", func() bool { return len(tablesOf(name)) == 1 && l.parts(name) == 1 })
+			before := tablesOf(name)
+			earlier := proto.CloneOf(before[0])
+			if earlier.ReadWhole = false; name == "misread" { // Its only row is one of an inner block, with the first member's key.
+				first := index.Row{Key: index.NumberKey("A", 0), Value: "\x08\x00\x02\x04\x06\x00"}
+				writer := index.NewWriter(l.ctx, l.store, earlier.Name+"x", func(work func()) { work() })
+				earlier.Root = must(writer.Write(index.From([]index.Row{first}, "A")))
+			}
+			change := rules.IndexChange{Collection: l.collection(name).Record, Before: before, After: []*wire.CollectionTable{earlier}}
+			check(l.term.Load().Update(l.ctx, func(s *rules.State, tx *rules.Tx) { s.Collections.ChangeIndex(tx, change) }))
+			l.await("it has been seen to", func() bool { return len(tablesOf(name)) == 1 && tablesOf(name)[0].ReadWhole })
+			if isKept := tablesOf(name)[0].Name == earlier.Name; isKept != (name == "sound") {
+				t.Errorf("the %s table is kept: %v", name, isKept)
+			}
+			check(l.audit(name))
+		}
+	})
+}
