@@ -4,7 +4,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-releases=(f72ae09 2d4cedb a22cef2 059d430 c80f78e bdb5ec7 76ead24 6782130 b210c05) # formats 2 and 6 to 13
+releases=(f72ae09 2d4cedb a22cef2 059d430 c80f78e bdb5ec7 76ead24 6782130 b210c05 ecf4331f) # formats 2 and 6 to 14
 
 if [[ $(git rev-parse --is-shallow-repository) == true ]]; then
 	git fetch --quiet --unshallow

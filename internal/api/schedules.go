@@ -14,7 +14,7 @@ type ScheduleRequest struct {
 	Crawl    CrawlRequest `json:"crawl"`
 	Dedup    bool         `json:"dedup,omitzero" doc:"Deduplicate each run against the last that finished with a seed saved. The first uses the crawl's dedup_against, if any."`
 	Paused   bool         `json:"paused,omitzero" doc:"Make no runs, and delete none."`
-	KeepDays *float64     `json:"keep_days,omitzero" exclusiveMinimum:"0" maximum:"36500" nullable:"true" doc:"Delete older runs. Every version of a page stays in the collection, with its embeds. Null, the default: keep all."`
+	KeepDays *float64     `json:"keep_days,omitzero" exclusiveMinimum:"0" maximum:"36500" nullable:"true" doc:"Take older runs off the lists. In a collection all their captures stay. A run that has never been in one is deleted. Null, the default: keep all."`
 }
 
 // SchedulePatch changes the runs that are yet to be made. What it leaves out stays.
@@ -77,6 +77,7 @@ type Schedule struct {
 	Dedup        bool       `json:"dedup"`
 	Paused       bool       `json:"paused"`
 	KeepDays     *float64   `json:"keep_days"`
+	Advice       string     `json:"advice,omitzero" doc:"Says so if the settings may not do what you expect."`
 	CreatedAt    time.Time  `json:"created_at"`
 	CreatedBy    string     `json:"created_by" doc:"The name of the token that made it."`
 	NextRunAt    *time.Time `json:"next_run_at" doc:"Null while it is paused."`

@@ -39,7 +39,7 @@ type Crawl struct {
 
 	Schedule     string     `json:"schedule,omitzero" doc:"The schedule that made it, if any."`
 	ScheduledFor *time.Time `json:"scheduled_for,omitzero" doc:"When that run was due."`
-	Pruned       bool       `json:"pruned,omitzero" doc:"keep_days has deleted it. It is shown since what remains of it is damaged, or has been verified."`
+	Pruned       bool       `json:"pruned,omitzero" doc:"keep_days has taken it off the lists. It is shown if you list pruned runs or move it, and once it is damaged or has been verified."`
 	Withheld     bool       `json:"withheld,omitzero" doc:"It has a session or headers, or imports the records of such a crawl, so its captures are not public until an admin releases them."`
 	Retries      []string   `json:"retries,omitzero" doc:"The crawls that retry it, oldest first."`
 
@@ -109,6 +109,7 @@ type CrawlQuery struct {
 	Name       string            `query:"name" maxLength:"1000" doc:"Only crawls whose name contains this, in upper or lower case."`
 	Schedule   string            `query:"schedule" maxLength:"256" doc:"Only the runs of the schedule with this id."`
 	Collection string            `query:"collection" maxLength:"100" doc:"Only the crawls in the collection of this name."`
+	Pruned     bool              `query:"pruned" doc:"In place of that collection's other crawls, list the runs that keep_days has pruned. Their captures are still in the collection."`
 	Warning    crawl.WarningCode `query:"warning" maxLength:"256" doc:"Only crawls that have the warning with this code. Or any."`
 	Limit      int               `query:"limit" minimum:"1" maximum:"1000" default:"100"`
 	Cursor     string            `query:"cursor" maxLength:"256"`

@@ -65,7 +65,7 @@ func (r *Records) Built(places []index.Place) (text built.Text, _ error) {
 	return text, nil
 }
 
-// BuiltTexts reads and compares what scripts have built on the pages of any crawls. It is not safe for concurrent use.
+// BuiltTexts reads what scripts have built on the pages of any crawls. It is not safe for concurrent use.
 type BuiltTexts struct {
 	ctx     context.Context
 	index   *Index
@@ -76,28 +76,6 @@ type BuiltTexts struct {
 // BuiltTexts is bound to ctx, as Records is.
 func (x *Index) BuiltTexts(ctx context.Context, sources func(crawl string) Source) *BuiltTexts {
 	return &BuiltTexts{ctx, x, x.Records(ctx, sources), map[string]*View{}}
-}
-
-// AreSame reports whether two pages have the same texts and embeds, route by route, or have none.
-func (b *BuiltTexts) AreSame(one, other index.Place) (bool, error) {
-	ours, err := b.placesOf(one)
-	if err != nil {
-		return false, err
-	}
-	theirs, err := b.placesOf(other)
-	if err != nil || len(ours) != len(theirs) {
-		return false, err
-	}
-	for i := range ours {
-		own, err := b.records.Built(ours[i : i+1])
-		if err != nil {
-			return false, err
-		}
-		if text, err := b.records.Built(theirs[i : i+1]); err != nil || !text.ShowsTheSame(own) {
-			return false, err
-		}
-	}
-	return true, nil
 }
 
 // Of returns what scripts have built on a page and its routes.

@@ -15,15 +15,6 @@ import (
 
 // EachEntry calls see with each entry in the index of a complete archive.
 func (x *Index) EachEntry(ctx context.Context, m Manifest, see func(*index.Entry) error) error {
-	return x.each(ctx, m, func(v *View) index.Rows { return v.Rows(ctx, index.ByOffset) }, see)
-}
-
-// EachBuilt is EachEntry for the entries of index.KindBuilt, which that leaves out.
-func (x *Index) EachBuilt(ctx context.Context, m Manifest, see func(*index.Entry) error) error {
-	return x.each(ctx, m, func(v *View) index.Rows { return v.allRows(ctx, index.BuiltRows) }, see)
-}
-
-func (x *Index) each(ctx context.Context, m Manifest, rows func(*View) index.Rows, see func(*index.Entry) error) error {
 	if !pack.AllSealed(m.Head) {
 		return errors.New("the archive is not complete")
 	} else if m.Head.GetSealedBytes() == 0 {
@@ -33,7 +24,7 @@ func (x *Index) each(ctx context.Context, m Manifest, rows func(*View) index.Row
 	if err != nil {
 		return err
 	}
-	for row, err := range index.Each(rows(v)) {
+	for row, err := range index.Each(v.Rows(ctx, index.ByOffset)) {
 		if err == nil {
 			err = see(new(index.Decode(row.Value)))
 		}

@@ -172,7 +172,7 @@ func (v *View) innerLink(ctx context.Context, e index.Entry) (_ index.Entry, isI
 	return e, false, nil
 }
 
-// Under returns the ends under a seed. The number stands for the seed if the crawl has no entry of it, as after pruning.
+// Under returns the ends under a seed. The number stands for the seed if the crawl has no entry of it, as in a run that an earlier format has thinned.
 func (x *Index) Under(ctx context.Context, l *LooseEnds, source Source, seed string, number int64) (Ends, error) {
 	if len(l.bySeed) == 0 {
 		return Ends{}, nil

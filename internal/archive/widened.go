@@ -117,15 +117,6 @@ func MayNameURLs(e *index.Entry) bool {
 	return e.Status/100 == 3 || slices.ContainsFunc([]string{"text/", "xml", "json", "script", "mpegurl"}, func(part string) bool { return strings.Contains(kind, part) })
 }
 
-// Targets returns what a Decoder finds in a response's own header, or nil if that cannot be read.
-func (r *Records) Targets(crawl string, e *index.Entry, decode Decoder) []string {
-	texts, err := r.textsAt(e.Place(crawl), decode)
-	if err != nil || len(texts) == 0 {
-		return nil
-	}
-	return texts[1:]
-}
-
 func (r *Records) textsAt(place index.Place, decode Decoder) ([]string, error) {
 	block, err := warc.Block(r.Reader(place, maxNamingBytes))
 	if err != nil {

@@ -38,7 +38,6 @@ func collectionCommand() *cobra.Command {
 	set.Flags().StringArrayVar(&sites, "for-site", nil, "apply --within and the flags that ignore only to this `domain`, or to URLs that begin so (repeatable)")
 	list := &cobra.Command{Use: "list", Short: "List collections", Args: cobra.NoArgs}
 	show := &cobra.Command{Use: "show NAME", Short: "Show a collection, and how much it holds", Args: cobra.ExactArgs(1)}
-	remove := &cobra.Command{Use: "delete NAME", Short: "Delete a collection and its sites. Its crawls stay", Args: cobra.ExactArgs(1)}
 	return parent("collection", "Keep crawls together, and find their captures",
 		withCall(create, func(ctx context.Context, c *client.Client, args []string) (api.Collection, error) {
 			if err := checkCollectionName(args[0]); err != nil {
@@ -65,7 +64,24 @@ func collectionCommand() *cobra.Command {
 		withCall(show, func(ctx context.Context, c *client.Client, args []string) (api.Collection, error) {
 			return c.Collection(ctx, args[0])
 		}, showCollection),
-		capturesCommand(), pagesCommand(), collectionDownloadCommand(), replayLinkCommand(), removing(remove, (*client.Client).DeleteCollection, "%s is deleted"))
+		capturesCommand(), pagesCommand(), collectionDownloadCommand(), replayLinkCommand(), collectionDeleteCommand())
+}
+
+func collectionDeleteCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "delete NAME", Short: "Delete a collection and its sites. Its listed crawls stay", Args: cobra.ExactArgs(1),
+		Long: `Delete a collection and its sites. Its listed crawls stay, in no collection.
+
+The runs that keep_days has pruned cannot stay without a collection. So move them
+first, or give --erase-pruned. 'fairshare list --collection NAME --pruned' lists them.`,
+	}
+	erase := cmd.Flags().Bool("erase-pruned", false, "erase the runs that keep_days has pruned, with their captures")
+	return removing(cmd, func(c *client.Client, ctx context.Context, name string) error {
+		if *erase {
+			return c.DeleteCollectionAndPruned(ctx, name)
+		}
+		return c.DeleteCollection(ctx, name)
+	}, "%s is deleted")
 }
 
 func amendCollection(ctx context.Context, c *client.Client, name string, patch api.CollectionPatch, watch watchFlags, sites []string) (api.Collection, error) {

@@ -27,6 +27,7 @@ func listCommand() *cobra.Command {
 	cmd.Flags().StringVar(&query.Tenant, "tenant", "", "for the operator: only this tenant's crawls")
 	cmd.Flags().StringVar(&query.Name, "name", "", "only crawls whose name contains this `text`")
 	cmd.Flags().StringVar(&query.Collection, "collection", "", "only the crawls in the collection with this `name`")
+	cmd.Flags().BoolVar(&query.Pruned, "pruned", false, "with --collection: the runs that keep_days has taken off this list")
 	cmd.Flags().StringVar(&query.Schedule, "schedule", "", "only the runs of the schedule with this `id`")
 	cmd.Flags().StringVar((*string)(&query.Warning), "warning", "", "only crawls that have the warning with this `code`, or any")
 	cmd.Flags().IntVarP(&most, "limit", "n", 50, "the most to list; 0 for all")

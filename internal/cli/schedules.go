@@ -23,7 +23,7 @@ import (
 const (
 	cronUsage     = "a `line` of minute, hour, day of the month, month and day of the week; or @daily, @weekly, @monthly, @quarterly or @yearly"
 	dedupUsage    = "store only what has changed since the last good run"
-	keepDaysUsage = "delete older runs; each version of a page stays in the collection, with its embeds"
+	keepDaysUsage = "take older runs off the lists; in a collection all their captures stay, and outside one they are deleted"
 )
 
 func scheduleCommand() *cobra.Command {
@@ -240,6 +240,9 @@ func showSchedule(w io.Writer, s api.Schedule) {
 	}
 	if s.KeepDays != nil {
 		row(w, "keeps runs for", fmt.Sprint(*s.KeepDays, " days"))
+	}
+	if s.Advice != "" {
+		row(w, "advice", s.Advice)
 	}
 	row(w, "next run", nextRun(s))
 	if run := s.LastRun; run != nil {

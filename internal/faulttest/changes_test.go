@@ -262,7 +262,7 @@ func TestKeepDaysMakesNoChangeAndLosesNone(t *testing.T) {
 			o.special = map[string][2]string{"/": {"text/html", fmt.Sprint(`<a href=/same>edition</a> `, o.edition)}, "/same": {"text/html", filler("same", 5000)}}
 		}
 		n.pruneRuns(o, `"render": "off"`, edition, edition, edition, edition)
-		n.wantCaptures(o.url("/same"), 1)
+		n.wantCaptures(o.url("/same"), 4)
 		n.wantChanges("", slices.Repeat([]string{"changed o0/ +1 -1"}, 3)...)
 	})
 }

@@ -141,12 +141,11 @@ func TestCoordinatorsThatHaveLostTheStoreForTwoMinutesShowThePublicNothing(t *te
 func TestAFullStoreErasesNoPrunedRunThatARestoreCouldBringBack(t *testing.T) {
 	t.Parallel()
 	whenRetired(t, func(n *newsroom) {
-		o := n.open(outlet{special: map[string][2]string{"/": {"text/html", "An article"}, "/robots.txt": {"text/plain", ""}}})
 		n.noSnapshots.Store(true)
-		runs := n.pruneRuns(o, `"name": "weekly"`, func() {}, func() {})
+		run := n.pruneRunOutside()
 		n.full.Store(true)
-		n.submit(o, `"name": "finds no room"`)
-		if time.Sleep(5 * time.Minute); n.storedBytes("warc/"+runs[0]) == 0 {
+		n.submit(n.open(smallOutlet()), `"name": "finds no room"`)
+		if time.Sleep(5 * time.Minute); n.storedBytes("warc/"+run) == 0 {
 			n.Error("it is erased")
 		}
 	})

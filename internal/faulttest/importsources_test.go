@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/api"
@@ -173,13 +172,18 @@ func TestAKeyThatWasAnsweredWithTheImportUnderWayMakesNoOtherLater(t *testing.T)
 func TestARepeatedImportPassesOverWhatKeepDaysHasCutFromAFileThatItHas(t *testing.T) {
 	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
-		source := n.open(smallOutlet())
+		var s api.Schedule
 		var before, after api.WebdataPage
-		listed := time.AfterFunc(9*time.Minute, func() { n.call("GET /wasapi/v1/webdata", "", &before) })
-		defer listed.Stop()
-		n.call("GET /wasapi/v1/webdata?crawl="+n.pruneRuns(source, onlyNew, func() {}, func() {})[0], "", &after)
-		synctest.Wait()
-		if before.Files[0].Filename == after.Files[0].Filename {
+		source := n.open(smallOutlet())
+		n.call("POST /v1/schedules", fmt.Sprintf(`{"cron": "@yearly", "dedup": true, "crawl": {"seeds": [%q]}}`, source.url("/")), &s)
+		first := n.runNow(s.ID)
+		time.Sleep(10 * time.Minute)
+		n.call("GET /wasapi/v1/webdata?crawl="+first.ID, "", &before)
+		n.edit(func() { source.articles += 5 })
+		n.runNow(s.ID)
+		n.call("PATCH /v1/schedules/"+s.ID, `{"keep_days": 0.005}`, nil)
+		n.awaitThinned(first)
+		if n.call("GET /wasapi/v1/webdata?crawl="+first.ID, "", &after); before.Files[0].Filename == after.Files[0].Filename {
 			n.Fatal("the run has not been thinned")
 		}
 		page := foreignRecord("response", "http://old.test/", "", htmlOK+"\r\npage")

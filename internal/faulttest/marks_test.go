@@ -65,7 +65,7 @@ func (n *newsroom) deleteCollection(name string) {
 	for _, s := range list.Schedules {
 		n.call("DELETE /v1/schedules/"+s.ID, "", nil)
 	}
-	n.call("DELETE /v1/collections/"+name, "", nil)
+	n.call("DELETE /v1/collections/"+name+"?erase_pruned=true", "", nil)
 }
 
 func TestRunsThatKeepDaysHasKeptTakeNoRoomInTheLedger(t *testing.T) {
@@ -77,7 +77,7 @@ func TestRunsThatKeepDaysHasKeptTakeNoRoomInTheLedger(t *testing.T) {
 			o := n.open(smallOutlet())
 			runs := n.retiredRuns(o, onlyNew+`, "name": "weekly"`)
 			n.wantWhole(o, 1, 6)
-			for _, request := range []string{"GET %s", "GET %s/warc", "DELETE %s", "POST %s/retry", "PATCH %s"} {
+			for _, request := range []string{"GET %s", "GET %s/warc", "POST %s/retry", "PATCH %s"} {
 				n.wantStatus(http.StatusNotFound, fmt.Sprintf(request, "/v1/crawls/"+runs[1]), `{}`)
 			}
 			n.wantStatus(http.StatusUnprocessableEntity, "POST /v1/crawls", fmt.Sprintf(`{"seeds": [%q], "dedup_against": %q}`, o.url("/"), runs[1]))

@@ -113,7 +113,7 @@ func (l *archivist) work(steps int) {
 		l.wantNothingHiddenShown()
 	}
 	for _, name := range []string{"news", "votes", "vault"} {
-		l.call("DELETE /v1/collections/"+name, "", nil)
+		l.call("DELETE /v1/collections/"+name+"?erase_pruned=true", "", nil)
 	}
 	l.awaitEmpty()
 }

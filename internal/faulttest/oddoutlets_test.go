@@ -2,7 +2,6 @@ package faulttest
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 
@@ -46,7 +45,7 @@ func TestKeepDaysKeepsAnArticleThatWasFirstFoundAsAnEmbed(t *testing.T) {
 			n.edit(func() { delete(o.special, "/") })
 			var later []string
 			n.await("two more have ended", func() bool { later = n.captures(o.url("/")); return len(later) > 2 })
-			n.await("all three are pruned", func() bool { return !slices.Contains(n.captures(o.url("/")), later[2]) })
+			n.await("all three are pruned", func() bool { return len(n.prunedIn("news")) > 2 })
 			n.replay(o, first[0], "/report")
 		})
 	}

@@ -29,7 +29,7 @@ func TestKeepDaysLeavesEachEditionThatScriptsBuilt(t *testing.T) {
 	})
 }
 
-func TestKeepDaysTakesTheCopiesOfAnEditionThatScriptsBuilt(t *testing.T) {
+func TestKeepDaysLeavesTheCopiesOfAnEditionThatScriptsBuilt(t *testing.T) {
 	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		n.restart("r0")
@@ -41,7 +41,7 @@ func TestKeepDaysTakesTheCopiesOfAnEditionThatScriptsBuilt(t *testing.T) {
 			}
 		}
 		n.pruneRuns(o, `"render": "all"`, edition(1), edition(1), edition(1), edition(2), edition(2), edition(2))
-		if pages, found := n.captures(o.url("/")), n.findIndexed(searchNews+"levee*"); len(pages) != 3 || found.Total != 2 { // The two around the change, and the last.
+		if pages, found := n.captures(o.url("/")), n.findIndexed(searchNews+"levee*"); len(pages) != 6 || found.Total != 2 {
 			t.Errorf("%d captures stay, and %d editions are found", len(pages), found.Total)
 		}
 	})
@@ -49,7 +49,7 @@ func TestKeepDaysTakesTheCopiesOfAnEditionThatScriptsBuilt(t *testing.T) {
 
 func TestKeepDaysLeavesTheEditionsThatDifferOnlyInAScriptsPicture(t *testing.T) {
 	t.Parallel()
-	for stay, pictures := range map[int][]int{4: {1, 2, 3, 4}, 1: {1, 1, 1, 1}} {
+	for _, pictures := range [][]int{{1, 2, 3, 4}, {1, 1, 1, 1}} {
 		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 			n.restart("r0")
 			o := n.open(outlet{scripted: true})
@@ -60,7 +60,7 @@ func TestKeepDaysLeavesTheEditionsThatDifferOnlyInAScriptsPicture(t *testing.T) 
 				})
 			}
 			n.pruneRuns(o, `"render": "all"`, editions...)
-			if pages := n.captures(o.url("/")); len(pages) != stay {
+			if pages := n.captures(o.url("/")); len(pages) != len(pictures) {
 				t.Errorf("%d captures stay of the editions %v", len(pages), pictures)
 			}
 		})

@@ -1,6 +1,6 @@
 package faulttest
 
-// These tests are of how backups and checks reach what keep_days has left of a run.
+// These tests are of how backups and checks reach the runs that keep_days has pruned.
 
 import (
 	"compress/gzip"
@@ -83,9 +83,6 @@ func TestABackupGetsWhatKeepDaysHasLeftAndNoRecordTwice(t *testing.T) {
 				o := n.open(outlet{listed: 6, articles: 7})
 				publish := func() { o.articles++ }
 				runs := n.pruneRuns(o, `"name": "weekly", `+settings, func() {}, publish, publish)
-				if thinned := n.storedBytes("warc/"+runs[0]+"/kept-") > 0; !thinned && !strings.Contains(settings, "dedup") {
-					n.Fatal("the first run has not been thinned")
-				}
 				for _, query := range []string{"", "?collection=weekly", "?crawl=" + runs[0], "?filename=" + runs[0], "?filename=*.warc.gz"} {
 					if copies := n.backedUp(query, o, "/story/1"); copies != 1 {
 						n.Errorf("the list %q has %d copies of the first article", query, copies)
@@ -127,7 +124,7 @@ func TestABackupGetsWhatKeepDaysHasLeftAndNoRecordTwice(t *testing.T) {
 				var schedules struct{ Schedules []api.Schedule }
 				n.call("GET /v1/schedules", "", &schedules)
 				n.call("DELETE /v1/schedules/"+schedules.Schedules[0].ID, "", nil)
-				n.call("DELETE /v1/collections/news", "", nil)
+				n.call("DELETE /v1/collections/news?erase_pruned=true", "", nil)
 				wantNone("a deleted collection")
 				n.awaitEmpty()
 			})
@@ -214,13 +211,12 @@ func TestDamageToALentEmbedShowsOnTheRunThatBorrowsIt(t *testing.T) {
 	})
 }
 
-func TestAThinnedFileHasTheRequestOfAPOST(t *testing.T) {
+func TestAPrunedRunsFileHasTheRequestOfAPOST(t *testing.T) {
 	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		n.startRenderer()
 		o := n.open(outlet{special: map[string][2]string{"/": {"text/html", "<a href=/posting>Article</a>"}, "/posting": {"text/html", `<script src="/app.js"></script>`}}})
 		run := n.pruneRuns(o, onlyNew+`, "render": "all"`, func() {}, func() {})[0]
-		n.awaitThinned(api.Crawl{ID: run})
 		if warc := must(io.ReadAll(must(gzip.NewReader(strings.NewReader(strings.Join(n.backUp("?crawl="+run), "")))))); !strings.Contains(string(warc), "\r\n\r\narticle=7") {
 			n.Errorf("it lacks that, and names the URL %d times", strings.Count(string(warc), "/query"))
 		}

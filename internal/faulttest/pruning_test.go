@@ -1,10 +1,11 @@
 package faulttest
 
-// These tests are of what keep_days may take, and of what stays public when a run that has mended another leaves.
+// These tests are of what keep_days leaves, and of what stays public when a run that has mended another leaves.
 
 import (
 	"fmt"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -17,7 +18,8 @@ import (
 
 // publicBodies returns what the public gets for each capture of a URL.
 func (n *newsroom) publicBodies(url string) (all string) {
-	for _, timestamp := range n.captures(url) {
+	listed := n.ask(&n.public, "GET /library/"+n.shown+"/cdx?fl=exact_timestamp&filter==status:200&url="+url, "").Body.String()
+	for _, timestamp := range regexp.MustCompile(`\d{23}`).FindAllString(listed, -1) {
 		all += n.ask(&n.public, "GET /library/"+n.shown+"/"+timestamp+"id_/"+url, "").Body.String()
 	}
 	return all
@@ -81,7 +83,7 @@ func TestKeepDaysNeedNotRecogniseABadPage(t *testing.T) {
 	}
 }
 
-func TestKeepDaysTakesRepeatsButNoEditionOfAFrontPage(t *testing.T) {
+func TestKeepDaysTakesNeitherARepeatNorAnEditionOfAFrontPage(t *testing.T) {
 	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.open(outlet{listed: 1, articles: 1})
@@ -92,7 +94,7 @@ func TestKeepDaysTakesRepeatsButNoEditionOfAFrontPage(t *testing.T) {
 		n.pruneRuns(o, `"name": "weekly"`, edition, edition, edition, edition)
 		n.wantCaptures(o.url("/"), 4)
 		n.wantCaptures(o.url("/feed/"), 4)
-		n.wantCaptures(o.url("/story/1"), 1)
+		n.wantCaptures(o.url("/story/1"), 4)
 	})
 }
 
@@ -170,9 +172,9 @@ func TestARunLendsNothingThatItFetchedForAnotherVersionOfAPage(t *testing.T) {
 	}
 }
 
-func TestKeepDaysTakesARedirectOnlyBetweenTwoToTheSamePlace(t *testing.T) {
+func TestKeepDaysTakesNoRedirect(t *testing.T) {
 	t.Parallel()
-	for middle, left := range map[string]int{"/photo.jpg": 3, "/grey.jpg": 2} {
+	for _, middle := range []string{"/photo.jpg", "/grey.jpg"} {
 		inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 			o := n.open(outlet{special: map[string][2]string{"/": {"text/html", `<a href=/get>Photograph</a>`}}})
 			to := func(target string) func() {
@@ -180,8 +182,8 @@ func TestKeepDaysTakesARedirectOnlyBetweenTwoToTheSamePlace(t *testing.T) {
 			}
 			n.pruneRuns(o, `"name": "weekly"`, to("/grey.jpg"), to(middle), to("/grey.jpg"))
 			listed := n.ask(&n.api, "GET /v1/collections/news/cdx?fl=status&url="+o.url("/get"), "").Body.String()
-			if got := strings.Count(listed, "302"); got != left {
-				n.Errorf("%d redirects are left if the second leads to %s, and not %d", got, middle, left)
+			if got := strings.Count(listed, "302"); got != 3 {
+				n.Errorf("%d redirects are left if the second leads to %s", got, middle)
 			}
 		})
 	}
@@ -249,7 +251,7 @@ func TestKeepDaysReadsAPageInAnyEncoding(t *testing.T) {
 	}
 }
 
-func TestKeepDaysTakesAPageWithAnErrorsStatusOnlyIfItIsRepeated(t *testing.T) {
+func TestKeepDaysTakesNoPageWithAnErrorsStatus(t *testing.T) {
 	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.open(outlet{listed: 4, articles: 4, wholeErrors: true})
@@ -259,7 +261,7 @@ func TestKeepDaysTakesAPageWithAnErrorsStatusOnlyIfItIsRepeated(t *testing.T) {
 				o.broken = map[string]int{"/story/1": 404, "/story/2": 410, "/story/4": 404}
 				o.special = map[string][2]string{"/story/2": {"text/html", "Gone."}, "/story/4": {"text/html", "Gone."}}
 			})
-		for path, want := range map[string]string{"/story/1": "404", "/story/2": "410 410", "/story/3": "403 200", "/story/4": "403 404"} {
+		for path, want := range map[string]string{"/story/1": "404 404", "/story/2": "410 410", "/story/3": "403 200", "/story/4": "403 404"} {
 			var got []string
 			for _, c := range linesOf(n.ask(&n.api, "GET /v1/collections/news/cdx?url="+o.url(path), "").Body.String()) {
 				got = append(got, c.Status)
@@ -363,7 +365,7 @@ func TestKeepDaysLeavesEachEditionOfASeedWithOneFigureOrIcon(t *testing.T) {
 	}
 }
 
-func TestKeepDaysLeavesEveryBodyThatNoLaterRunRepeats(t *testing.T) {
+func TestKeepDaysLeavesEveryBody(t *testing.T) {
 	t.Parallel()
 	bothRetentions(t, func(n *newsroom) {
 		o := n.open(outlet{wholeErrors: true})
@@ -387,14 +389,14 @@ func TestKeepDaysLeavesEveryBodyThatNoLaterRunRepeats(t *testing.T) {
 			for _, c := range left {
 				digests[c.Digest] = true
 			}
-			if len(digests) != 3 || len(left) == len(versions) {
+			if len(digests) != 3 || len(left) != len(versions) {
 				n.Errorf("%s is left with %d versions of 3, in %d captures of %d", path, len(digests), len(left), len(versions))
 			}
 		}
 	})
 }
 
-func TestKeepDaysTakesRepeatsAlthoughItIsShorterThanTheTimeBetweenRuns(t *testing.T) {
+func TestKeepDaysTakesNoRepeatIfItIsShorterThanTheTimeBetweenRuns(t *testing.T) {
 	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.open(smallOutlet())
@@ -405,6 +407,9 @@ func TestKeepDaysTakesRepeatsAlthoughItIsShorterThanTheTimeBetweenRuns(t *testin
 				n.Errorf("%d runs have fetched the article", o.asked["/story/3"])
 			}
 		})
-		n.wantWhole(o, 1, 3)
+		n.wantCaptures(o.url("/story/3"), 3)
+		for _, timestamp := range n.captures(o.url("/story/3")) {
+			n.replay(o, timestamp, "/story/3")
+		}
 	})
 }

@@ -69,7 +69,7 @@ func TestWhatScriptsBuiltStaysWithAPageThatKeepDaysHasLeft(t *testing.T) {
 			}
 		}
 		n.pruneRuns(o, `"render": "all"`, edition, edition, edition, edition)
-		n.wantCaptures(o.url("/same"), 1)
+		n.wantCaptures(o.url("/same"), 4)
 		time.Sleep(time.Hour)
 		n.deleteAll(indexing.Prefix)
 		n.restart("c0")

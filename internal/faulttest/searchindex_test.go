@@ -153,7 +153,7 @@ func TestTheTextsOfADeletedCrawlAreErasedFromASegmentThatItShares(t *testing.T) 
 	})
 }
 
-func TestASearchHasTheDatesOfJustTheCapturesThatKeepDaysHasLeft(t *testing.T) {
+func TestASearchHasTheDatesOfAllCapturesOfPrunedRuns(t *testing.T) {
 	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
 		o := n.open(outlet{listed: 1, articles: 1})
@@ -162,8 +162,8 @@ func TestASearchHasTheDatesOfJustTheCapturesThatKeepDaysHasLeft(t *testing.T) {
 			o.special = map[string][2]string{"/": {"text/html", fmt.Sprint("<a href=/same>gazette</a> edition", o.articles)}, "/same": {"text/html", "imprint"}}
 		}
 		n.pruneRuns(o, `"name": "weekly"`, edition, edition, edition, edition)
-		n.wantCaptures(o.url("/same"), 1)
-		if found := n.findIndexed(searchNews + "imprint"); found.Total != 1 || !found.Hits[0].First.Equal(found.Hits[0].Last) {
+		n.wantCaptures(o.url("/same"), 4)
+		if found := n.findIndexed(searchNews + "imprint"); found.Total != 1 || found.Hits[0].Last.Sub(found.Hits[0].First).Round(time.Minute) != 15*time.Minute {
 			t.Errorf("%+v", found)
 		}
 		if found := n.findIndexed(searchNews + "gazette"); found.Total != 4 {

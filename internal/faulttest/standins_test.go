@@ -41,7 +41,7 @@ func TestKeepDaysTakesNoPublicCaptureInFavourOfABlockedOne(t *testing.T) {
 		o := n.open(smallOutlet())
 		n.call("POST /v1/blocks", fmt.Sprintf(`{"url": %q, "match": "host", "from": "200001010012"}`, o.url("/")), nil)
 		n.pruneRuns(o, `"name": "weekly"`, func() {}, func() {}, func() {}, func() {})
-		n.wantCaptures(o.url("/story/3"), 2)
+		n.wantCaptures(o.url("/story/3"), 4)
 		n.replay(o, "1999", "/story/3")
 	})
 }
@@ -62,7 +62,7 @@ func TestALinkToAPrunedCaptureShowsTheSameVersion(t *testing.T) {
 					n.Errorf("the link to %s of run %d shows %q", path, i+1, got)
 				}
 			}
-			if left := n.captures(o.url(path)); len(left) > 4 {
+			if left := n.captures(o.url(path)); len(left) != len(versions) {
 				n.Errorf("these are left: %v", left)
 			}
 		})
@@ -218,16 +218,44 @@ func TestDeletingACrawlReadsOnlyTheRevisitsThatItMayLendTo(t *testing.T) {
 	})
 }
 
-func TestACrawlLendsNoOriginalThatAnotherInTheCollectionHas(t *testing.T) {
+func TestADeletedCrawlKeepsAnOriginalAlthoughAnotherHasACopy(t *testing.T) {
 	t.Parallel()
 	bothRetentions(t, func(n *newsroom) {
 		o := n.open(smallOutlet())
-		originals, _ := n.restoredRun(o)
-		n.crawl(o, `"name": "twin"`)
+		originals, revisits := n.restoredRun(o)
+		time.Sleep(time.Minute)
+		twin := n.crawl(o, `"name": "twin"`)
 		n.delete(originals)
-		n.await("it is gone", func() bool { return n.storedBytes("warc/"+originals.ID) == 0 })
+		time.Sleep(10 * time.Minute)
+		n.call("POST /v1/blocks", fmt.Sprintf(`{"url": %q, "match": "host", "from": %q}`, o.url("/"), twin.CreatedAt.Format("20060102150405")), nil)
 		n.replay(o, "1999", "/story/3")
+		n.delete(revisits)
+		n.await("it is gone", func() bool { return n.storedBytes("warc/"+originals.ID) == 0 })
 	})
+}
+
+func TestAnImportedRevisitDoesNotCountOnAWithheldCopy(t *testing.T) {
+	t.Parallel()
+	const url, asked = "http://old.test/", "GET / HTTP/1.1\r\nHost: old.test\r\nAuthorization: Basic bWU6c2VjcmV0\r\n\r\n"
+	for _, moves := range []bool{false, true} {
+		bothRetentions(t, func(n *newsroom) {
+			originals, revisits := n.importRevisited()
+			withheld := n.imported("c.warc", foreignRecord("response", url, someDigest, htmlOK+"\r\npage")+foreignRecord("request", url, "", asked))
+			if n.call("GET /v1/crawls/"+withheld.ID, "", &withheld); !withheld.Withheld {
+				n.Fatal("the copy is not withheld")
+			}
+			if moves {
+				n.move(withheld, "other")
+				n.move(revisits, "other")
+				n.shown = "other"
+			}
+			n.delete(originals)
+			time.Sleep(15 * time.Minute)
+			if body := n.ask(&n.public, "GET /library/"+n.shown+"/1999id_/"+url, "").Body.String(); body != "page" {
+				n.Errorf("in %s it replays as %.100q", n.shown, body)
+			}
+		})
+	}
 }
 
 func TestAnImportedRevisitKeepsItsOriginalAfterTheirCollectionIsDeleted(t *testing.T) {

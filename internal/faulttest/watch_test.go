@@ -320,12 +320,15 @@ func TestKeepDaysKeepsTheEmbedThatALaterRunFetchedForAnArticle(t *testing.T) {
 		n.edit(func() { clear(o.broken) })
 		var mended []string
 		n.await("the image is saved", func() bool { mended = n.captures(o.url("/img/3-2.jpg")); return len(mended) > 0 })
-		n.await("that run is pruned", func() bool { return n.captures(o.url("/"))[0] > mended[0] })
+		n.await("that run is pruned", func() bool {
+			pruned := n.prunedIn("news")
+			return len(pruned) > 0 && pruned[0].FinishedAt.Format("20060102150405") >= mended[0]
+		})
 		n.wantWhole(o, 1, 3)
 
-		// The collection's index is made again from the listings of the pruned runs, or else from their records.
+		// The collection's index is made again from the pruned runs.
 		for _, object := range n.store.Objects() {
-			if strings.HasPrefix(object.Name, "collections/") || strings.Contains(object.Name, "/listing-") {
+			if strings.HasPrefix(object.Name, "collections/") {
 				check(n.store.Delete(n.ctx, object.Name))
 			}
 		}
@@ -408,14 +411,8 @@ func TestOutletsAreWatchedThroughCrashesAndEachArticleIsSavedOnceAndWhole(t *tes
 			before := n.digestsOf(o.url("/"))
 			n.call("PATCH /v1/schedules/"+schedules[i].ID, `{"paused": false, "keep_days": 0.0001}`, nil)
 			time.Sleep(5 * time.Minute)
-			left := n.digestsOf(o.url("/"))
-			for k := 2; k < len(left); k++ {
-				if left[k-2] == left[k-1] && left[k-1] == left[k] {
-					n.Errorf("a copy of a front page stays between two others: %v", left)
-				}
-			}
-			if !slices.Equal(slices.Compact(before), slices.Compact(left)) {
-				n.Errorf("an edition is gone")
+			if left := n.digestsOf(o.url("/")); !slices.Equal(before, left) {
+				n.Errorf("%d of %d front pages are left", len(left), len(before))
 			}
 			n.replay(o, "1999", "/")
 			n.wantWhole(o, 1, o.articles)
@@ -429,7 +426,7 @@ func TestOutletsAreWatchedThroughCrashesAndEachArticleIsSavedOnceAndWhole(t *tes
 		for _, s := range schedules {
 			n.call("DELETE /v1/schedules/"+s.ID, "", nil)
 		}
-		n.call("DELETE /v1/collections/news", "", nil)
+		n.call("DELETE /v1/collections/news?erase_pruned=true", "", nil)
 		n.awaitEmpty()
 	})
 }

@@ -128,37 +128,44 @@ func TestCrawlsWhoseEntriesAreLostWithTheirRecordsAreDamagedUntilThoseAreBack(t 
 	})
 }
 
-func TestAPrunedRunIsErasedOnlyOnceASnapshotHasTheRunThatRepeatsIt(t *testing.T) {
+// pruneRunOutside has keep_days delete a run that is in no collection.
+func (n *newsroom) pruneRunOutside() string {
+	o := n.open(outlet{special: map[string][2]string{"/": {"text/html", "An article"}, "/robots.txt": {"text/plain", ""}}})
+	schedule := n.schedule(o, `"name": "weekly"`)
+	run := n.runNow(schedule)
+	n.pruneAll(schedule)
+	n.wantStatus(http.StatusNotFound, "GET /v1/crawls/"+run.ID, "")
+	return run.ID
+}
+
+func TestARunThatKeepDaysDeletesIsErasedOnlyOnceASnapshotHasThat(t *testing.T) {
 	t.Parallel()
 	whenRetired(t, func(n *newsroom) {
-		o := n.open(outlet{special: map[string][2]string{"/": {"text/html", "An article"}, "/robots.txt": {"text/plain", ""}}})
 		n.noSnapshots.Store(true)
-		runs := n.pruneRuns(o, `"name": "weekly"`, func() {}, func() {})
-		if n.wantCaptures(o.url("/"), 1); n.storedBytes("warc/"+runs[0]) == 0 {
+		run := n.pruneRunOutside()
+		if n.storedBytes("warc/"+run) == 0 {
 			n.Error("it is erased at once")
 		}
 		n.noSnapshots.Store(false)
-		n.await("it is erased", func() bool { return n.storedBytes("warc/"+runs[0]) == 0 })
+		n.await("it is erased", func() bool { return n.storedBytes("warc/"+run) == 0 })
 	})
 }
 
 func TestAListingThatIsPutBackIsUsedAgain(t *testing.T) {
 	t.Parallel()
 	whenRetired(t, func(n *newsroom) {
-		o := n.open(outlet{special: map[string][2]string{"/": {"text/html", "<a href=/film>Film</a>"}}})
-		film := func(name string) func() {
-			return func() {
-				for range 200 {
-					name += noise(name)
-				}
-				o.special["/film"] = [2]string{"video/mp4", name}
-			}
-		}
-		runs := n.pruneRuns(o, `"name": "weekly"`, film("one"), film("two"))
-		restore := n.loseUnseen("warc/" + runs[0] + "/listing-")
-		n.wantCaptures(o.url("/"), 2)
+		o := n.open(smallOutlet())
+		source := n.crawl(o, onlyNew)
+		n.edit(func() { o.articles++ })
+		n.crawl(o, onlyNew)
+		n.delete(source)
+		n.awaitThinned(source)
+		restore := n.loseUnseen("warc/" + source.ID + "/listing-")
+		n.wantWhole(o, 4, 4)
 		restore()
-		n.awaitCaptures(o.url("/"), 1)
+		time.Sleep(10 * time.Minute)
+		n.wantWhole(o, 4, 4)
+		n.wantCaptures(o.url("/"), 1)
 	})
 }
 

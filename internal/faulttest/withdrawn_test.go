@@ -134,7 +134,8 @@ func TestAnImportedRevisitKeepsItsOriginalAndNothingElseOfThatImportIsShown(t *t
 			revisit, original, twin, unrelated := upload("a", "revisit", 1), upload("a", "response", 2), upload("a", "response", 2), upload("b", "response", 1)
 			time.Sleep(time.Minute)
 			n.delete(unrelated, twin)
-			n.await("those are gone", func() bool { return n.storedBytes("warc/"+twin.ID)+n.storedBytes("warc/"+unrelated.ID) == 0 })
+			n.await("the unrelated one is gone", func() bool { return n.storedBytes("warc/"+unrelated.ID) == 0 })
+			n.wantHeld(twin.ID, "needed") // Nothing tells which of the two the revisit names.
 
 			if leaves == "original" {
 				n.delete(original)
@@ -151,7 +152,7 @@ func TestAnImportedRevisitKeepsItsOriginalAndNothingElseOfThatImportIsShown(t *t
 			time.Sleep(5 * time.Minute)
 			wantOnlyTheRevisit()
 			n.delete(revisit)
-			n.await("the original is gone", func() bool { return n.storedBytes("warc/"+original.ID) == 0 })
+			n.await("both are gone", func() bool { return n.storedBytes("warc/"+original.ID)+n.storedBytes("warc/"+twin.ID) == 0 })
 		})
 	}
 }

@@ -112,7 +112,7 @@ func TestSignedInAndPlainCrawlsShareNoOriginals(t *testing.T) {
 	})
 }
 
-// pruneRuns has a schedule make one run after each change of an outlet, and then delete and thin them all.
+// pruneRuns has a schedule make one run after each change of an outlet, and then prune them all. That must take no capture and no byte.
 func (n *newsroom) pruneRuns(o *outlet, settings string, changes ...func()) (runs []string) {
 	n.Helper()
 	var s api.Schedule
@@ -125,11 +125,21 @@ func (n *newsroom) pruneRuns(o *outlet, settings string, changes ...func()) (run
 		})
 		runs = append(runs, n.ended(api.Crawl{ID: *s.LastCrawl}).ID)
 	}
+	listed := func() string {
+		return n.ask(&n.api, "GET /v1/collections/news/cdx?fl=url,timestamp,status,digest&url="+o.host+"/*", "").Body.String()
+	}
+	before := listed()
 	n.call("PATCH /v1/schedules/"+s.ID, `{"cron": "@yearly", "keep_days": 0.00001}`, nil)
 	time.Sleep(10 * time.Minute)
+	if after := listed(); after != before || !strings.Contains(before, o.host) {
+		n.Errorf("before pruning the collection had\n%s\nand now it has\n%s", before, after)
+	}
 	for _, id := range runs {
+		if n.storedBytes("warc/"+id+"/"+id) == 0 || n.storedBytes("warc/"+id+"/kept-") > 0 {
+			n.Errorf("the run %s no longer has its own files", id)
+		}
 		if answer := n.ask(&n.api, "GET /v1/crawls/"+id, ""); answer.Code != http.StatusNotFound {
-			n.Fatalf("a run that keep_days should have deleted answers %d", answer.Code)
+			n.Fatalf("a run that keep_days should have pruned answers %d", answer.Code)
 		}
 	}
 	return runs

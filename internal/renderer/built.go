@@ -20,8 +20,8 @@ import (
 
 // noteBuilt adds to a finished reply what a page has shown and its source lacks, unless the source is another crawl's.
 func (j *task) noteBuilt(ctx context.Context, name string, document record, result browser.Result, watched *watchedArchive, session *signin.Session) error {
-	shown, text := result.Text, &wire.BuiltText{Embeds: j.addedEmbeds(result), Links: j.seedsLinks(), UnixMs: time.Now().UnixMilli()}
-	if shown.Lines == "" && text.Embeds == "" && text.Links == "" {
+	shown, text := result.Text, &wire.BuiltText{Links: j.seedsLinks(), UnixMs: time.Now().UnixMilli()}
+	if shown.Lines == "" && text.Links == "" {
 		return nil
 	}
 	c, err := j.archive.find(ctx, name)
@@ -36,21 +36,10 @@ func (j *task) noteBuilt(ctx context.Context, name string, document record, resu
 	if lines := built.Beyond(pagetext.Of(source), shown.Lines, built.MaxBytes); lines != "" {
 		text.Title, text.Lines, text.Sources = hide(shown.Title), hide(lines), string(j.sourcesOf(ctx, watched.opened(), slices.Concat(result.Needed, result.Styles), session))
 	}
-	if text.Lines != "" || text.Embeds != "" || text.Links != "" {
+	if text.Lines != "" || text.Links != "" {
 		text.Page, j.Built = c.Offset, text
 	}
 	return nil
-}
-
-// addedEmbeds tells apart the editions of a page whose scripts change only its pictures.
-func (j *task) addedEmbeds(result browser.Result) string {
-	var urls []string
-	for _, link := range result.Links {
-		if link.Hop == crawl.HopEmbed && !j.known[link] && !namesScript(link.URL) {
-			urls = append(urls, link.URL)
-		}
-	}
-	return built.DigestOf(urls)
 }
 
 // seedsLinks returns the links in the reply for a seed. A watch that searches this crawl can run the scripts

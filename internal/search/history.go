@@ -58,7 +58,7 @@ type crawlTime struct {
 type histories struct {
 	*source
 	parts []*shownPart
-	// startingPoint is when the collection's first crawl ended, or else the first after those that keep_days has thinned.
+	// startingPoint is when the collection's first crawl ended, or else the first after those that a format before 15 has thinned.
 	// The index does not know what the collection lacked before then.
 	startingPoint int64
 }
@@ -113,6 +113,11 @@ func (e Engine) historiesOf(ctx context.Context, c Collection, site urlSet, pay 
 // firstEnd returns the starting point.
 func (s *source) firstEnd() (int64, error) {
 	thinnedUntil, first := int64(math.MinInt64), int64(math.MaxInt64)
+	for _, m := range s.members {
+		if m.Pruned && !m.Whole {
+			thinnedUntil = max(thinnedUntil, m.Ended)
+		}
+	}
 	for id, m := range s.members {
 		if segment.HasPages(m) && m.Urls > 0 && thinnedUntil < m.Ended && m.Ended < first {
 			if isShown, err := s.showsCrawl(id); err != nil {

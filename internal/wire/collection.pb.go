@@ -556,10 +556,11 @@ type Member struct {
 	Finished      bool                   `protobuf:"varint,6,opt,name=finished,proto3" json:"finished,omitempty"`     // and not cancelled
 	Secret        bool                   `protobuf:"varint,7,opt,name=secret,proto3" json:"secret,omitempty"`         // it had a session, or secret headers
 	Deleted       bool                   `protobuf:"varint,8,opt,name=deleted,proto3" json:"deleted,omitempty"`       // it has been deleted, or is an external source, but the collection keeps some of its captures
-	Pruned        bool                   `protobuf:"varint,20,opt,name=pruned,proto3" json:"pruned,omitempty"`        // keep_days has deleted it, so those are not only embeds
+	Pruned        bool                   `protobuf:"varint,20,opt,name=pruned,proto3" json:"pruned,omitempty"`        // keep_days has only taken it off the lists, so those are not only embeds
 	Embeds        []int64                `protobuf:"varint,21,rep,packed,name=embeds,proto3" json:"embeds,omitempty"` // of an external source, as in Need: those that the collection has
 	Originals     bool                   `protobuf:"varint,22,opt,name=originals,proto3" json:"originals,omitempty"`  // it is an external source of which nothing is listed, and only imported revisits find their originals
 	Unread        bool                   `protobuf:"varint,23,opt,name=unread,proto3" json:"unread,omitempty"`        // its record was damaged when the index was made again, so only its id is known
+	Whole         bool                   `protobuf:"varint,24,opt,name=whole,proto3" json:"whole,omitempty"`          // it is pruned, and has all its captures. Formats before 15 thinned such runs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -674,6 +675,13 @@ func (x *Member) GetOriginals() bool {
 func (x *Member) GetUnread() bool {
 	if x != nil {
 		return x.Unread
+	}
+	return false
+}
+
+func (x *Member) GetWhole() bool {
+	if x != nil {
+		return x.Whole
 	}
 	return false
 }
@@ -1248,8 +1256,9 @@ func (x *CollectionRequest) GetBacklog() bool {
 type Label struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Labels        []byte                 `protobuf:"bytes,2,opt,name=labels,proto3" json:"labels,omitempty"`         // crawl.Labels as JSON
-	Collection    string                 `protobuf:"bytes,3,opt,name=collection,proto3" json:"collection,omitempty"` // as in CrawlRecord
+	Labels        []byte                 `protobuf:"bytes,2,opt,name=labels,proto3" json:"labels,omitempty"`                      // crawl.Labels as JSON
+	Collection    string                 `protobuf:"bytes,3,opt,name=collection,proto3" json:"collection,omitempty"`              // as in CrawlRecord
+	HasMoved      bool                   `protobuf:"varint,4,opt,name=has_moved,json=hasMoved,proto3" json:"has_moved,omitempty"` // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1303,6 +1312,13 @@ func (x *Label) GetCollection() string {
 		return x.Collection
 	}
 	return ""
+}
+
+func (x *Label) GetHasMoved() bool {
+	if x != nil {
+		return x.HasMoved
+	}
+	return false
 }
 
 var File_collection_proto protoreflect.FileDescriptor
@@ -1366,7 +1382,7 @@ const file_collection_proto_rawDesc = "" +
 	"doubted_in\x18\x10 \x01(\tR\tdoubtedIn\x12\x18\n" +
 	"\arefused\x18\x12 \x01(\x06R\arefused\x12\x19\n" +
 	"\bfound_in\x18\x14 \x01(\tR\afoundIn\x12\x19\n" +
-	"\bsaved_in\x18\x15 \x01(\tR\asavedIn\"\xac\x02\n" +
+	"\bsaved_in\x18\x15 \x01(\tR\asavedIn\"\xc2\x02\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x12\n" +
 	"\x04urls\x18\x02 \x01(\x03R\x04urls\x12\x14\n" +
@@ -1379,7 +1395,8 @@ const file_collection_proto_rawDesc = "" +
 	"\x06pruned\x18\x14 \x01(\bR\x06pruned\x12\x16\n" +
 	"\x06embeds\x18\x15 \x03(\x03R\x06embeds\x12\x1c\n" +
 	"\toriginals\x18\x16 \x01(\bR\toriginals\x12\x16\n" +
-	"\x06unread\x18\x17 \x01(\bR\x06unread\"\x81\x04\n" +
+	"\x06unread\x18\x17 \x01(\bR\x06unread\x12\x14\n" +
+	"\x05whole\x18\x18 \x01(\bR\x05whole\"\x81\x04\n" +
 	"\x0eExternalSource\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12@\n" +
 	"\amembers\x18\x02 \x03(\v2&.fairshare.ExternalSource.MembersEntryR\amembers\x12\x18\n" +
@@ -1442,13 +1459,14 @@ const file_collection_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\adamaged\x18\x03 \x01(\tR\adamaged\x12\x14\n" +
 	"\x05crawl\x18\x04 \x01(\tR\x05crawl\x12\x18\n" +
-	"\abacklog\x18\x1e \x01(\bR\abacklog\"W\n" +
+	"\abacklog\x18\x1e \x01(\bR\abacklog\"t\n" +
 	"\x05Label\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06labels\x18\x02 \x01(\fR\x06labels\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x03 \x01(\tR\n" +
-	"collectionB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
+	"collection\x12\x1b\n" +
+	"\thas_moved\x18\x04 \x01(\bR\bhasMovedB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
 
 var (
 	file_collection_proto_rawDescOnce sync.Once

@@ -44,6 +44,7 @@ type CrawlRecord struct {
 	Due           int64          `protobuf:"varint,51,opt,name=due,proto3" json:"due,omitempty"`                                        // the time of that run
 	CreatedBy     string         `protobuf:"bytes,60,opt,name=created_by,json=createdBy,proto3" json:"created_by,omitempty"`            // the name of a token; empty before format 8
 	Collection    string         `protobuf:"bytes,70,opt,name=collection,proto3" json:"collection,omitempty"`                           // the id of the one that its spec names, which may have been deleted
+	HasMoved      bool           `protobuf:"varint,71,opt,name=has_moved,json=hasMoved,proto3" json:"has_moved,omitempty"`              // it has left a collection
 	Cancelling    bool           `protobuf:"varint,90,opt,name=cancelling,proto3" json:"cancelling,omitempty"`                          // its holder is to stop and count its links, and its release then cancels it
 	YieldToken    int64          `protobuf:"varint,168,opt,name=yield_token,json=yieldToken,proto3" json:"yield_token,omitempty"`       // the holder with this token is to release it, so that deleted crawls need not wait for it
 	YieldAsked    int64          `protobuf:"varint,169,opt,name=yield_asked,json=yieldAsked,proto3" json:"yield_asked,omitempty"`       // when that was asked
@@ -213,6 +214,13 @@ func (x *CrawlRecord) GetCollection() string {
 		return x.Collection
 	}
 	return ""
+}
+
+func (x *CrawlRecord) GetHasMoved() bool {
+	if x != nil {
+		return x.HasMoved
+	}
+	return false
 }
 
 func (x *CrawlRecord) GetCancelling() bool {
@@ -1927,11 +1935,10 @@ type KeptCrawl struct {
 	At               int64                  `protobuf:"varint,20,opt,name=at,proto3" json:"at,omitempty"`                                                       // when it was deleted
 	Collection       string                 `protobuf:"bytes,21,opt,name=collection,proto3" json:"collection,omitempty"`                                        // that it was in then
 	Member           *Member                `protobuf:"bytes,22,opt,name=member,proto3" json:"member,omitempty"`                                                // what that still has of it, if anything
-	Settled          bool                   `protobuf:"varint,23,opt,name=settled,proto3" json:"settled,omitempty"`                                             // it has pages that stay for as long as the collection, and is in no chain
+	Settled          bool                   `protobuf:"varint,23,opt,name=settled,proto3" json:"settled,omitempty"`                                             // it is a pruned run of a collection, and counts as a crawl that users have
 	Secret           bool                   `protobuf:"varint,24,opt,name=secret,proto3" json:"secret,omitempty"`                                               // as in Member. Its record no longer says
 	Pruned           bool                   `protobuf:"varint,25,opt,name=pruned,proto3" json:"pruned,omitempty"`                                               // keep_days has deleted it. Format 8 said that only in its member
 	Filed            bool                   `protobuf:"varint,26,opt,name=filed,proto3" json:"filed,omitempty"`                                                 // the catalog lists the files that it has left
-	LastOf           string                 `protobuf:"bytes,27,opt,name=last_of,json=lastOf,proto3" json:"last_of,omitempty"`                                  // its schedule, if it was pruned before a later run had ended, and none has been pruned since
 	FiledForOperator bool                   `protobuf:"varint,28,opt,name=filed_for_operator,json=filedForOperator,proto3" json:"filed_for_operator,omitempty"` // the catalog lists those files for the operator, as it did only for pruned runs before format 12
 	Discard          bool                   `protobuf:"varint,29,opt,name=discard,proto3" json:"discard,omitempty"`                                             // its user wants it gone even if damage hides that an import needs it
 	Unreadable       bool                   `protobuf:"varint,30,opt,name=unreadable,proto3" json:"unreadable,omitempty"`                                       // damage has kept the last try from finding out what others need of it
@@ -2051,13 +2058,6 @@ func (x *KeptCrawl) GetFiled() bool {
 		return x.Filed
 	}
 	return false
-}
-
-func (x *KeptCrawl) GetLastOf() string {
-	if x != nil {
-		return x.LastOf
-	}
-	return ""
 }
 
 func (x *KeptCrawl) GetFiledForOperator() bool {
@@ -3222,7 +3222,7 @@ var File_records_proto protoreflect.FileDescriptor
 const file_records_proto_rawDesc = "" +
 	"\n" +
 	"\rrecords.proto\x12\tfairshare\x1a\x10collection.proto\x1a\n" +
-	"head.proto\x1a\fledger.proto\"\x9e\x05\n" +
+	"head.proto\x1a\fledger.proto\"\xbb\x05\n" +
 	"\vCrawlRecord\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
@@ -3246,7 +3246,8 @@ const file_records_proto_rawDesc = "" +
 	"created_by\x18< \x01(\tR\tcreatedBy\x12\x1e\n" +
 	"\n" +
 	"collection\x18F \x01(\tR\n" +
-	"collection\x12\x1e\n" +
+	"collection\x12\x1b\n" +
+	"\thas_moved\x18G \x01(\bR\bhasMoved\x12\x1e\n" +
 	"\n" +
 	"cancelling\x18Z \x01(\bR\n" +
 	"cancelling\x12 \n" +
@@ -3417,7 +3418,7 @@ const file_records_proto_rawDesc = "" +
 	"\acounted\x18\x05 \x01(\bR\acountedJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05\"6\n" +
 	"\fRetiredRetry\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
-	"\x02of\x18\x02 \x03(\tR\x02of\"\xbf\x03\n" +
+	"\x02of\x18\x02 \x03(\tR\x02of\"\xac\x03\n" +
 	"\tKeptCrawl\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x16\n" +
@@ -3432,13 +3433,12 @@ const file_records_proto_rawDesc = "" +
 	"\asettled\x18\x17 \x01(\bR\asettled\x12\x16\n" +
 	"\x06secret\x18\x18 \x01(\bR\x06secret\x12\x16\n" +
 	"\x06pruned\x18\x19 \x01(\bR\x06pruned\x12\x14\n" +
-	"\x05filed\x18\x1a \x01(\bR\x05filed\x12\x17\n" +
-	"\alast_of\x18\x1b \x01(\tR\x06lastOf\x12,\n" +
+	"\x05filed\x18\x1a \x01(\bR\x05filed\x12,\n" +
 	"\x12filed_for_operator\x18\x1c \x01(\bR\x10filedForOperator\x12\x18\n" +
 	"\adiscard\x18\x1d \x01(\bR\adiscard\x12\x1e\n" +
 	"\n" +
 	"unreadable\x18\x1e \x01(\bR\n" +
-	"unreadable\"F\n" +
+	"unreadableJ\x04\b\x1b\x10\x1c\"F\n" +
 	"\fErasureCheck\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12 \n" +
 	"\vcollections\x18\x02 \x03(\tR\vcollections\"$\n" +

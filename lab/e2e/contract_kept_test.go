@@ -15,9 +15,9 @@ import (
 	"time"
 )
 
-// upgradeEagerly is upgradeUp from format 11, for clusters whose records retire at once.
-func upgradeEagerly(t *testing.T, web *internet, leave func(user)) (tenant, operator user) {
-	i := slices.IndexFunc(earlierReleases(), func(release string) bool { return formatOf(t, release) == 11 })
+// upgradeEagerly is upgradeUp for clusters whose records retire at once.
+func upgradeEagerly(t *testing.T, format int, web *internet, leave func(user)) (tenant, operator user) {
+	i := slices.IndexFunc(earlierReleases(), func(release string) bool { return formatOf(t, release) == format })
 	need(t, i >= 0, "an earlier release, at FAIRSHARE_TEST_OLD")
 	binary, dir, flags := program(t), t.TempDir(), []string{"--workers", "1", "--keep-ended", "1s"}
 	before := deploy(t, earlierReleases()[i], dir, web, flags...).operator(t).tenant("library", "")
@@ -41,7 +41,7 @@ func TestTheMarksOfRunsThatFormat11HasPrunedRetire(t *testing.T) {
 	seed := web.site("news.test", routes{"/": func(w http.ResponseWriter, r *http.Request) { html(fmt.Sprint("Edition ", edition.Add(1)))(w, r) }})
 	var schedule string
 	var segments []string
-	u, _ := upgradeEagerly(t, web, func(u user) {
+	u, _ := upgradeEagerly(t, 11, web, func(u user) {
 		u.call(201, "POST", "/v1/collections", `{"name": "news"}`)
 		schedule = "/v1/schedules/" + u.call(201, "POST", "/v1/schedules", fmt.Sprintf(`{"cron": "* * * * *", "crawl": {"name": "watch", "seeds": [%q], "collection": "news"}}`, seed)).text("id")
 		for runs := range 2 {
@@ -66,7 +66,8 @@ func TestTheMarksOfRunsThatFormat11HasPrunedRetire(t *testing.T) {
 		t.Errorf("%d captures and %v files are left, and a run is listed: %t", captures, files, listed)
 	}
 	u.call(204, "DELETE", schedule, "")
-	u.call(204, "DELETE", "/v1/collections/news", "")
+	u.call(409, "DELETE", "/v1/collections/news", "")
+	u.call(204, "DELETE", "/v1/collections/news?erase_pruned=true", "")
 	eventually(t, "the runs' room is free", func() bool { return strings.Contains(string(u.poll("/v1/me").body), `"bytes":0`) })
 }
 
@@ -75,7 +76,7 @@ func TestTheOperatorsWASAPIListsWhatFormat11HasKeptOfADeletedCrawl(t *testing.T)
 	web := newInternet(t)
 	seed := web.site("news.test", routes{"/": html(fmt.Sprint(rand.New(rand.NewPCG(1, 1)).Perm(5000)))})
 	var first string
-	tenant, operator := upgradeEagerly(t, web, func(u user) {
+	tenant, operator := upgradeEagerly(t, 11, web, func(u user) {
 		c := u.submit(seed, hasty)
 		c.until("finished")
 		first = c.id

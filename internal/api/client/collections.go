@@ -40,9 +40,14 @@ func (c *Client) UpdateCollection(ctx context.Context, name string, patch api.Co
 	return call[api.Collection](ctx, c, request{method: http.MethodPatch, path: collectionPath(name), header: newKey(), body: patch})
 }
 
-// DeleteCollection deletes a collection, but none of its crawls.
+// DeleteCollection deletes a collection, but none of its crawls. It is refused if keep_days has pruned any of those.
 func (c *Client) DeleteCollection(ctx context.Context, name string) error {
 	return c.remove(ctx, collectionPath(name))
+}
+
+// DeleteCollectionAndPruned is DeleteCollection, but erases the runs that keep_days has pruned.
+func (c *Client) DeleteCollectionAndPruned(ctx context.Context, name string) error {
+	return c.remove(ctx, collectionPath(name)+"?erase_pruned=true")
 }
 
 // ReplayLink makes a link that replays a collection. With signedIn, the answer also has an address that signs a browser in.

@@ -80,6 +80,9 @@ func (c *Client) ListCrawls(ctx context.Context, q api.CrawlQuery) (api.CrawlPag
 			query.Set(name, value)
 		}
 	}
+	if q.Pruned {
+		query.Set("pruned", "true")
+	}
 	return get[api.CrawlPage](ctx, c, "/v1/crawls?"+query.Encode())
 }
 

@@ -2,7 +2,7 @@
 //
 // For example, a page's source says only "Loading", and its script adds an article. The crawl then stores the article's
 // lines in a record of their own. The page's text is that of its source, followed by the lines of such records.
-// The record also says what else the scripts have added, as far as a later crawl or keep_days needs to know.
+// The record also says what else the scripts have added, as far as a later crawl needs to know.
 //
 // The record is of the type metadata, and its block is application/warc-fields. Replay tools and indexers pass over such records.
 package built
@@ -10,10 +10,7 @@ package built
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
-	"encoding/hex"
 	"io"
-	"slices"
 	"strings"
 
 	"github.com/harborlight/fairshare/internal/archive/warc"
@@ -26,25 +23,10 @@ const MaxBytes = 1 << 20
 type Text struct {
 	Title, Lines string
 	Sources      Sources
-	Embeds       string // the DigestOf the pictures, frames and other files that scripts have put on the page
 	Links        string // that a seed's scripts have written, one to a line
 }
 
-const titleField, lineField, sourceField, embedsField, linkField = "title", "text", "source", "embeds", "link"
-
-// DigestOf names a set of URLs. It is empty if there are none.
-func DigestOf(urls []string) string {
-	if len(urls) == 0 {
-		return ""
-	}
-	sum := sha256.Sum256([]byte(strings.Join(slices.Compact(slices.Sorted(slices.Values(urls))), "\n")))
-	return hex.EncodeToString(sum[:16])
-}
-
-// ShowsTheSame reports whether two texts are of the same edition of a page.
-func (t Text) ShowsTheSame(other Text) bool {
-	return t.Title == other.Title && t.Lines == other.Lines && t.Embeds == other.Embeds
-}
+const titleField, lineField, sourceField, linkField = "title", "text", "source", "link"
 
 // Block returns the block of the text's record.
 func (t Text) Block() []byte {
@@ -55,9 +37,6 @@ func (t Text) Block() []byte {
 	}
 	for url := range t.Sources.Lines() {
 		fields.Add(sourceField, url)
-	}
-	if t.Embeds != "" {
-		fields.Add(embedsField, t.Embeds)
 	}
 	for url := range strings.FieldsSeq(t.Links) {
 		fields.Add(linkField, url)
@@ -81,8 +60,6 @@ func Parse(record []byte) (t Text, _ error) {
 			lines = append(lines, value)
 		case sourceField:
 			sources = append(sources, value)
-		case embedsField:
-			t.Embeds = value
 		case linkField:
 			links = append(links, value)
 		}
@@ -110,10 +87,10 @@ func Beyond(known, text string, room int) string {
 	return strings.TrimSuffix(strings.Join(lines, "\n"), "\n")
 }
 
-// Add appends the lines of a text that t lacks, up to MaxBytes. The first title and the first embeds stay.
+// Add appends the lines of a text that t lacks, up to MaxBytes. The first title stays.
 func (t *Text) Add(more Text) {
 	t.Title = cmp.Or(t.Title, more.Title)
-	t.Sources, t.Embeds, t.Links = t.Sources.With(more.Sources), cmp.Or(t.Embeds, more.Embeds), Join(t.Links, more.Links)
+	t.Sources, t.Links = t.Sources.With(more.Sources), Join(t.Links, more.Links)
 	t.Lines = Join(t.Lines, Beyond(t.Lines, more.Lines, MaxBytes-len(t.Lines)))
 }
 

@@ -38,12 +38,20 @@ func (r *Reader) Originals(filter Filter) *Originals {
 	return &Originals{r, filter, lru.New(directoryBytes), maphash.MakeSeed()}
 }
 
-// Of returns the capture that has a revisit's payload. It may be one of an import that has left, which no other lookup finds.
+// Of returns the capture that has a revisit's payload. It may be one of a crawl that has left, which no other lookup finds.
+// Such a one wins if it is nearer to the date that the revisit names, since a listed copy may lie within a block's dates.
 func (o *Originals) Of(ctx context.Context, revisit *Capture) (_ Capture, found bool, _ error) {
-	if listed, found, err := o.among(ctx, index.ByURL, revisit); found || err != nil {
-		return listed, found, err
+	_, at, _ := revisit.Referent()
+	distance := func(c Capture) time.Duration { return c.Time.Truncate(time.Second).Sub(at.Truncate(time.Second)).Abs() }
+	listed, isListed, err := o.among(ctx, index.ByURL, revisit)
+	if err != nil || isListed && distance(listed) == 0 {
+		return listed, isListed, err
 	}
-	return o.among(ctx, originals, revisit)
+	held, isHeld, err := o.among(ctx, originals, revisit)
+	if isListed && (!isHeld || distance(listed) <= distance(held)) {
+		return listed, true, err
+	}
+	return held, isHeld, err
 }
 
 // among searches the rows of one kind.

@@ -1,6 +1,6 @@
 package index
 
-// This file has the one order of captures. Pruning, only_new and the downloads of retries all ask it whether one may stand for another.
+// This file has the one order of captures. Replay, only_new and the downloads of retries all ask it whether one may stand for another.
 
 import (
 	"net/http"

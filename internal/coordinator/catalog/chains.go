@@ -16,7 +16,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/archive"
-	archiveindex "github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog/tree"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
@@ -74,7 +73,7 @@ func (c Catalog) Discard(ctx context.Context, call *ledger.Call, id string) erro
 	})
 }
 
-// Prune is Delete for a run that is older than its schedule keeps them.
+// Prune takes a run that is older than its schedule keeps them off the lists. See rules/pruned.go.
 func (c Catalog) Prune(ctx context.Context, run ledger.Crawl) error {
 	return c.withCurrent(ctx, run, func(run ledger.Crawl) error { return c.delete(ctx, run, c.Ledger.Prune) })
 }
@@ -156,6 +155,16 @@ func (c Catalog) checkLast(ctx context.Context, id string) error {
 // Examine decides on a kept crawl that is in doubt, and on all that are kept next to it in its chain. It returns
 // what stays of each. That is nil for those that can go.
 func (c Catalog) Examine(ctx context.Context, kept ledger.Kept, id string, indexes *archive.Index) (map[string]*Remains, error) {
+	remains, err := c.examine(ctx, kept, id, indexes)
+	for id := range remains {
+		if err == nil && kept.Idle[id].GetMember().GetPruned() && kept.Collections[id] == nil {
+			err = c.checkOrphan(ctx, id)
+		}
+	}
+	return remains, err
+}
+
+func (c Catalog) examine(ctx context.Context, kept ledger.Kept, id string, indexes *archive.Index) (map[string]*Remains, error) {
 	x := &exam{c, kept, indexes, map[string]*Remains{id: nil}}
 	if kept.InLedger[id] { // Whatever follows it would be in the ledger too, and use it.
 		return x.remains, nil
@@ -174,25 +183,19 @@ func (c Catalog) Examine(ctx context.Context, kept ledger.Kept, id string, index
 	for i := 0; err == nil && i < len(counting); i++ {
 		var user ledger.Crawl
 		if user, err = c.Needed(ctx, "", counting[i]); err == nil {
-			err = indexes.EachEntry(ctx, Manifest(user), func(e *archiveindex.Entry) error {
-				x.keep(e.Payload(user.ID))
-				return nil
-			})
+			err = x.keepOriginalsOf(ctx, user)
 		}
 	}
 	// A crawl is followed if one after it in its chain may still have revisits. One that only keeps originals has none.
-	followed, hasChildren := map[string]bool{}, map[string]bool{}
+	followed := map[string]bool{}
 	for _, id := range counting {
 		followed[parents[id]] = true
 	}
-	for _, parent := range parents {
-		hasChildren[parent] = true
-	}
 	for _, id := range slices.Backward(idle) { // Each may need those before it.
 		if err == nil && !ledger.Ask(c.Ledger, (*rules.Catalog).IsDeleted, id) {
-			err = x.keepForCollection(ctx, id, followed[id], hasChildren[id])
+			err = x.keepForCollection(ctx, id, followed[id])
 		}
-		if followed[id] || x.remains[id] != nil && x.remains[id].Listed != nil {
+		if r := x.remains[id]; followed[id] || r != nil && (r.Whole || r.Listed != nil) {
 			followed[parents[id]] = true
 		}
 	}
@@ -228,12 +231,10 @@ func (e *Editor) Thin(ctx context.Context, all []Thinning) error {
 			} else if err = errors.Join(err, c.load(ctx, id)); err != nil {
 				return err
 			}
-			if !t.settled || !sameNeeds(t.needs, c.after[id].GetNeeds()) {
-				c.doubtNeeded(c.after[id])
-			}
+			c.doubtNeeded(c.after[id])
 			now.Files, now.Head = t.Files, proto.CloneOf(now.Head)
 			now.Head.Position.Needs = t.needs
-			left := rules.Thinned{Listed: t.listed, Settled: t.settled}
+			left := rules.Thinned{Listed: t.listed}
 			for _, file := range t.Files {
 				left.Bytes += file.Length
 			}

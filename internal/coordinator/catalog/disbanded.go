@@ -16,9 +16,13 @@ import (
 func (m *match) searchDisbanded(ctx context.Context, collections []string, lacking map[int64]bool) error {
 	var damage error
 	unfound := maps.Clone(lacking)
+	var lists []Filter
 	for _, id := range collections {
+		lists = append(lists, Filter{Collection: id}, Filter{Collection: id, Pruned: true})
+	}
+	for _, list := range lists {
 		for query, more := (ledger.Query{Tenant: m.crawl.Record.Tenant, Limit: 256}), true; more && len(lacking) > 0; more = query.Before != "" {
-			page, err := m.Search(ctx, query, Filter{Collection: id})
+			page, err := m.Search(ctx, query, list)
 			if err != nil {
 				return err
 			}
@@ -48,19 +52,20 @@ func (m *match) searchDisbanded(ctx context.Context, collections []string, lacki
 func (m *match) searchSource(ctx context.Context, c ledger.Crawl, lacking, unfound map[int64]bool) error {
 	source := *m
 	source.crawl = c
+	isWithheld := c.IsSignedIn() || c.Kept.GetSecret()
 	own := m.capturesOf(c)
 	originals := own.Originals(nil)
 	for revisit, err := range m.revisitsWith(ctx, m.crawl.ID, source.ownClues(ctx)) {
 		if err != nil {
 			return err
-		} else if !lacking[revisit.Offset] || c.IsSignedIn() && !unfound[revisit.Offset] {
+		} else if !lacking[revisit.Offset] || isWithheld && !unfound[revisit.Offset] {
 			continue
 		}
 		if _, found, err := originals.Of(ctx, revisit); err != nil {
 			return err
 		} else if found {
 			m.references.Add(c.ID, m.crawl.ID, nil)
-			if delete(unfound, revisit.Offset); !c.IsSignedIn() {
+			if delete(unfound, revisit.Offset); !isWithheld {
 				delete(lacking, revisit.Offset)
 			}
 		}

@@ -49,10 +49,15 @@ func (e *Editor) RetireMarks(ctx context.Context, r rules.Retention) (more bool,
 	return err == nil && len(due) == deletedAtOnce, err
 }
 
-// DeleteCollection also returns the marks of the collection's pruned runs, as many as it can in a moment. The leader sees to the rest.
-func (c Catalog) DeleteCollection(ctx context.Context, call *ledger.Call, record *wire.CollectionRecord) error {
+// DeleteCollection refuses a collection that has pruned runs, unless it is to erase them.
+// It then returns their marks to the ledger, as many as it can in a moment. The leader sees to the rest.
+func (c Catalog) DeleteCollection(ctx context.Context, call *ledger.Call, record *wire.CollectionRecord, erasePruned bool) error {
 	c.call = call
-	if err := c.Ledger.Update(ctx, c.call, func(s *rules.State, t *rules.Tx) error { return s.Collections.Delete(t, record) }); err != nil {
+	err := ledger.ErrStale
+	for errors.Is(err, ledger.ErrStale) {
+		err = c.tryToDeleteCollection(ctx, record, erasePruned)
+	}
+	if err != nil {
 		return err
 	}
 	patience, cancel := context.WithTimeout(context.Background(), settlePatience) // It is no part of the caller's change.
@@ -63,6 +68,39 @@ func (c Catalog) DeleteCollection(ctx context.Context, call *ledger.Call, record
 		}
 	}
 	return nil
+}
+
+func (c Catalog) tryToDeleteCollection(ctx context.Context, record *wire.CollectionRecord, erasePruned bool) (err error) {
+	var retired rules.RetiredMarks
+	if !erasePruned {
+		if retired, err = c.countMarks(ctx, record.Id); err != nil {
+			return err
+		}
+	}
+	return c.Ledger.Update(ctx, c.call, func(s *rules.State, t *rules.Tx) error {
+		if !erasePruned {
+			if err := s.Catalog.CheckNonePruned(t, record, retired); err != nil {
+				return err
+			}
+		}
+		return s.Collections.Delete(t, record)
+	})
+}
+
+// countMarks counts the retired marks of a collection, apart from those that the ledger overrides.
+func (c Catalog) countMarks(ctx context.Context, collection string) (marks rules.RetiredMarks, _ error) {
+	err := c.withIndex(ctx, func(x index, root *wire.Catalog) error {
+		marks = rules.RetiredMarks{Relabelled: root.GetRelabelled()}
+		for row, err := range x.Scan(ctx, tree.Prefixed(marksPrefix+collection+"/"), nil) {
+			if err != nil {
+				return err
+			} else if !c.Ledger.IsGone(lastPart(row.Key)) {
+				marks.Count++
+			}
+		}
+		return nil
+	})
+	return marks, err
 }
 
 // ReturnMarks gives the ledger some retired marks of each collection that has been deleted. It reports whether it has found any that the ledger lacked.
@@ -109,7 +147,8 @@ func (c Catalog) orphansOf(ctx context.Context, tenant string) (orphans []string
 		}
 		return err
 	})
-	return orphans, err
+	hasMoved := func(id string) bool { return ledger.Ask(c.Ledger, (*rules.Catalog).IsPruned, id) }
+	return slices.DeleteFunc(orphans, hasMoved), err
 }
 
 // appendMarked adds the runs of a collection that have retired marks, if the collection was the tenant's.
@@ -154,9 +193,11 @@ func (c Catalog) markedCollections(ctx context.Context) (ids []string, _ error) 
 
 // returnMarksOf passes over the marks that the ledger has again, since a full store cannot take them out of the catalog.
 func (c Catalog) returnMarksOf(ctx context.Context, collection string) (found bool, _ error) {
-	marks := map[string]*wire.KeptCrawl{}
-	err := c.withIndex(ctx, func(x index, _ *wire.Catalog) error {
+	var marks map[string]*wire.KeptCrawl
+	var relabelled int64
+	err := c.withIndex(ctx, func(x index, root *wire.Catalog) error {
 		var ids []string
+		marks, relabelled = map[string]*wire.KeptCrawl{}, root.GetRelabelled()
 		for row, err := range x.Scan(ctx, tree.Prefixed(marksPrefix+collection+"/"), nil) {
 			if err != nil {
 				return err
@@ -175,5 +216,5 @@ func (c Catalog) returnMarksOf(ctx context.Context, collection string) (found bo
 	if err != nil || len(marks) == 0 {
 		return false, err
 	}
-	return true, c.Ledger.ReturnMarks(ctx, c.call, marks)
+	return true, c.Ledger.ReturnMarks(ctx, c.call, marks, relabelled)
 }

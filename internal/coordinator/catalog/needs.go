@@ -1,9 +1,7 @@
 package catalog
 
 // A deleted crawl of a collection also keeps what the later crawls of that have relied on: the originals of their revisits, and the
-// embeds that they have not fetched. Each has a row that says which. One that keep_days has deleted also keeps the captures that
-// its collection cannot spare. An archive knows only the first page that embeds a file, so all its embeds stay with any such page,
-// and also if it has completed the pages of an earlier run.
+// embeds that they have not fetched. Each has a row that says which.
 
 import (
 	"context"
@@ -31,9 +29,11 @@ type Remains struct {
 	// Changed says that the crawl's record is to be replaced, even if its files are not worth thinning.
 	Changed bool
 
-	listed  int64
-	needs   archive.Needs
-	settled bool
+	// Whole says that the crawl is a pruned run of a collection. Its files stay as they are, whatever the other fields say.
+	Whole bool
+
+	listed int64
+	needs  archive.Needs
 }
 
 // An exam decides on some deleted crawls that hang together.
@@ -58,7 +58,10 @@ func (x *exam) keep(record archiveindex.Place) {
 }
 
 // keepForCollection adds what a crawl keeps for other reasons than its chain. Its followers there may name any original that it names.
-func (x *exam) keepForCollection(ctx context.Context, id string, followed, hasChildren bool) error {
+func (x *exam) keepForCollection(ctx context.Context, id string, followed bool) error {
+	if x.isPrunedMember(id) {
+		return x.keepWhole(ctx, id)
+	}
 	var embeds archive.Runs
 	catalog := x.indexOf(x.kept.Catalog)
 	needers, err := catalog.needers(ctx, id)
@@ -80,14 +83,12 @@ func (x *exam) keepForCollection(ctx context.Context, id string, followed, hasCh
 	}
 	entry, member := entries[id], x.kept.Idle[id].GetMember()
 	var l choice
-	if x.keepsPages(id) || embeds.Bytes() > 0 {
+	if embeds.Bytes() > 0 {
 		if l, err = x.list(ctx, id, &embeds); err != nil {
 			return err
 		}
 	}
-	if l.hasPages {
-		l.needs = entry.GetNeeds()
-	} else if followed {
+	if followed {
 		for _, need := range entry.GetNeeds() {
 			if len(need.Originals) > 0 {
 				l.needs = l.needs.With(&wire.Need{Crawl: need.Crawl, Originals: need.Originals})
@@ -102,7 +103,7 @@ func (x *exam) keepForCollection(ctx context.Context, id string, followed, hasCh
 	if x.kept.Collections[id] != nil { // Otherwise only those list them of which it is an external source.
 		r.listed = l.count
 	}
-	r.needs, r.settled = l.needs, (l.hasPages || l.hasOwn) && !hasChildren && entry.GetParent() == ""
+	r.needs = l.needs
 	r.Changed = member != nil && (!x.kept.Idle[id].Thinned || r.listed != member.Urls) || !sameNeeds(l.needs, entry.GetNeeds())
 	if l.count > 0 {
 		r.Listed = l.has
@@ -114,8 +115,26 @@ func sameNeeds(a, b []*wire.Need) bool {
 	return slices.EqualFunc(a, b, func(a, b *wire.Need) bool { return proto.Equal(a, b) })
 }
 
-func (x *exam) keepsPages(id string) bool {
+func (x *exam) isPrunedMember(id string) bool {
 	return x.kept.Collections[id] != nil && x.kept.Idle[id].Member.Pruned
+}
+
+// keepWhole is for a run that a format before 15 has pruned, and left unsettled. A thinned one in a chain stays so,
+// since its entries no longer say what the crawls after it need of those before it.
+func (x *exam) keepWhole(ctx context.Context, id string) error {
+	run, err := x.Needed(ctx, "", id)
+	if err != nil {
+		return err
+	}
+	x.of(id).Whole = true
+	return x.keepOriginalsOf(ctx, run)
+}
+
+func (x *exam) keepOriginalsOf(ctx context.Context, c ledger.Crawl) error {
+	return x.indexes.EachEntry(ctx, Manifest(c), func(e *archiveindex.Entry) error {
+		x.keep(e.Payload(c.ID))
+		return nil
+	})
 }
 
 // needers returns what each retired crawl needs of one.
@@ -134,40 +153,21 @@ func (x index) needers(ctx context.Context, id string) (map[string]*wire.Need, e
 	return needs, nil
 }
 
-// A choice is the captures of a deleted crawl that stay in its collection.
+// A choice is the embeds of a deleted crawl that others list.
 type choice struct {
-	has      func(*archiveindex.Entry) bool
-	count    int64
-	hasPages bool
-	hasOwn   bool          // some stay for their own sake
-	needs    archive.Needs // of its revisits
+	has   func(*archiveindex.Entry) bool
+	count int64
+	needs archive.Needs // of its revisits
 }
 
 func (x *exam) list(ctx context.Context, id string, embeds *archive.Runs) (l choice, _ error) {
 	c, err := x.Needed(ctx, "", id)
-	var own archive.Runs
-	if err == nil && x.keepsPages(id) {
-		err = x.eachUnspared(ctx, c, func(e *archiveindex.Entry) {
-			l.hasOwn, l.hasPages = true, l.hasPages || mayHaveEmbeds(e)
-			own.Add(archiveindex.Place{Offset: e.Offset, Length: e.Length})
-		})
-		if err == nil && !l.hasPages && c.Head.Position.GetMends() {
-			err = x.indexes.EachEntry(ctx, Manifest(c), func(e *archiveindex.Entry) error {
-				l.hasPages = l.hasPages || e.IsEmbed() && !e.IsError()
-				return nil
-			})
-		}
-	}
 	if err != nil {
 		return l, err
 	}
-	isOwn, isEmbed := own.Test(), embeds.Test()
+	isNeeded := embeds.Test()
 	l.has = func(e *archiveindex.Entry) bool {
-		if e.Kind == archiveindex.KindBuilt { // A text stays with its page.
-			page, _ := e.BuiltOn()
-			return isOwn(&archiveindex.Entry{Offset: page, Length: 1})
-		}
-		return e.Failure == "" && (isOwn(e) || e.IsEmbed() && (l.hasPages || isEmbed(e)))
+		return e.Kind != archiveindex.KindBuilt && e.Failure == "" && e.IsEmbed() && isNeeded(e)
 	}
 	var last int64 // the end of the entry before
 	err = x.indexes.EachEntry(ctx, Manifest(c), func(e *archiveindex.Entry) error {
@@ -185,19 +185,7 @@ func (x *exam) list(ctx context.Context, id string, embeds *archive.Runs) (l cho
 		}
 		return nil
 	})
-	if err != nil || !l.hasOwn {
-		return l, err
-	}
-	return l, x.indexes.EachBuilt(ctx, Manifest(c), func(e *archiveindex.Entry) error {
-		if l.has(e) {
-			x.keep(e.Place(id))
-		}
-		return nil
-	})
-}
-
-func mayHaveEmbeds(e *archiveindex.Entry) bool {
-	return e.IsPage() || !e.IsEmbed() && !e.IsRobots() && (e.Status/100 == 2 || e.IsError() && e.IsHTML())
+	return l, err
 }
 
 func (c Catalog) captures(indexes *archive.Index, of *wire.CollectionRecord) *collection.Reader {

@@ -38,7 +38,7 @@ func (c Catalog) Match(ctx context.Context, id string, read *wire.ExternalSource
 		err = m.checkUnread(ctx, id, read.Tenant)
 	case err != nil:
 	case m.crawl.Spec.IsImport():
-		err = errors.Join(m.findReferrers(ctx, true), unlessGone(m.findOriginals(ctx)))
+		err = errors.Join(m.findAndVerify(ctx), unlessGone(m.findOriginals(ctx)))
 	default:
 		if err = m.matchEmbeds(ctx); err == nil && read.Narrows {
 			err = m.narrow(ctx, read)
@@ -46,7 +46,7 @@ func (c Catalog) Match(ctx context.Context, id string, read *wire.ExternalSource
 		if read.Matched && ledger.Ask(c.Ledger, (*rules.Collections).IsUnlisted, id) { // It needs nothing, and the references to its embeds are known.
 			err = unlessDamage(err)
 		}
-		err = errors.Join(m.unlessIgnored(err), m.findReferrers(ctx, true))
+		err = errors.Join(m.unlessIgnored(err), m.findAndVerify(ctx))
 	}
 	if pack.IsDamage(err) { // What has been found is listed meanwhile, and the crawl stays unmatched.
 		return len(m.references) > 0, errors.Join(err, c.Ledger.Externals.NoteMatched(ctx, c.call, id, &wire.ExternalSource{Tenant: read.Tenant}, m.references), c.Ledger.Update(ctx, c.call, func(s *rules.State, t *rules.Tx) error { s.Catalog.SetUnreadable(t, id, true); return nil }))
@@ -103,12 +103,31 @@ func (c Catalog) matchOf(doomed ledger.Crawl) *match {
 	return &match{Catalog: c, indexes: archive.NewIndex(c.Store, matchedIndexBytes), crawl: doomed, left: []string{doomed.Record.Collection}, references: rules.References{}}
 }
 
-// isUnreferenced lets most crawls go at once. It counts on no other copy of an original, since that may be deleted at the same time.
+// isUnreferenced lets most crawls go at once.
 func (c Catalog) isUnreferenced(ctx context.Context, doomed ledger.Crawl) bool {
 	ctx, cancel := context.WithTimeout(ctx, settlePatience/2)
 	defer cancel()
 	m := c.matchOf(doomed)
-	return m.findReferrers(ctx, false) == nil && len(m.references) == 0
+	return m.findReferrers(ctx, m.capturesOf(doomed)) == nil && len(m.references) == 0
+}
+
+var errToBeMatched = errors.New("an import may need its originals")
+
+// checkOrphan fails unless a pruned run whose collection has been deleted may go. Such runs are too many to be matched
+// as they leave, so each is checked here. One that an import may need is then matched like any crawl that has been deleted.
+func (c Catalog) checkOrphan(ctx context.Context, id string) error {
+	run, err := c.Needed(ctx, "", id)
+	if err != nil {
+		return err
+	}
+	m := c.matchOf(run)
+	if err = m.findReferrers(ctx, m.capturesOf(run)); len(m.references) == 0 && !pack.IsDamage(err) {
+		return err
+	}
+	return errors.Join(errToBeMatched, c.Ledger.Update(ctx, c.call, func(s *rules.State, t *rules.Tx) error {
+		s.Catalog.DiscardOrphan(t, run)
+		return nil
+	}))
 }
 
 // assumeReferences notes that each possible referrer needs an import whose record is damaged.
@@ -201,14 +220,15 @@ func (m *match) narrow(ctx context.Context, read *wire.ExternalSource) error {
 	return err
 }
 
-// findReferrers looks for imports with a revisit whose original the crawl has. A damaged import keeps no other from its originals.
-func (m *match) findReferrers(ctx context.Context, unlessReplaced bool) (damage error) {
+// findReferrers looks for imports with a revisit whose original the crawl has among its own captures.
+// That another crawl has the same content counts for nothing, since that copy may be withheld, blocked or deleted.
+// A damaged import keeps no other from its originals.
+func (m *match) findReferrers(ctx context.Context, own *collection.Reader) (damage error) {
 	imports, err := m.neighbours(ctx)
 	if err != nil {
 		return m.unlessIgnored(err)
 	}
-	own := m.capturesOf(m.crawl)
-	finder := originalFinder{m, own, own.Originals(nil), m.ownClues(ctx), unlessReplaced}
+	finder := originalFinder{m, own, own.Originals(nil), m.ownClues(ctx)}
 	for _, peer := range imports {
 		needed, err := finder.isNeededBy(ctx, peer)
 		if needed {
@@ -220,12 +240,19 @@ func (m *match) findReferrers(ctx context.Context, unlessReplaced bool) (damage 
 			return err
 		}
 	}
-	if unlessReplaced && own.HasPassedOver() && !m.hasAskedLately() { // That has a replica restore it, or else warns its referrers.
+	return damage
+}
+
+// findAndVerify is findReferrers, but also has the crawl checked if some of it could not be read.
+func (m *match) findAndVerify(ctx context.Context) error {
+	own := m.capturesOf(m.crawl)
+	err := m.findReferrers(ctx, own)
+	if own.HasPassedOver() && !m.hasAskedLately() { // That has a replica restore it, or else warns its referrers.
 		_ = m.Ledger.Update(ctx, m.call, func(s *rules.State, t *rules.Tx) error {
 			return s.Checks.AskToVerify(t, m.crawl.ID, m.crawl.Record.Tenant)
 		}) // or the patrol will
 	}
-	return damage
+	return err
 }
 
 // hasAskedLately keeps a match that is repeated until damage is mended from having the whole crawl read each time.
@@ -237,10 +264,9 @@ func (m *match) hasAskedLately() bool {
 // An originalFinder is the crawl of a match, opened for the search for originals.
 type originalFinder struct {
 	*match
-	own            *collection.Reader
-	originals      *collection.Originals
-	mayHave        func(clue) bool
-	unlessReplaced bool // An original is not needed if the import's collection has another.
+	own       *collection.Reader
+	originals *collection.Originals
+	mayHave   func(clue) bool
 }
 
 // isNeededBy fails with damage if it cannot tell.
@@ -248,16 +274,12 @@ func (l originalFinder) isNeededBy(ctx context.Context, peer ledger.Crawl) (bool
 	if peer.Record == nil {
 		return false, errDamaged(peer.ID)
 	}
-	home := l.originalsAtHome(peer)
 	for revisit, err := range l.revisitsWith(ctx, peer.ID, l.mayHave) {
 		var found bool
 		if err == nil {
 			_, found, err = l.originals.Of(ctx, revisit)
 		}
 		needed := found || l.own.HasPassedOver() // It may yet be restored.
-		if err == nil && needed && l.unlessReplaced {
-			needed, err = lacksOriginal(ctx, home, revisit)
-		}
 		switch {
 		case err != nil:
 			return false, err
@@ -297,7 +319,7 @@ func (m *match) findOriginals(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	home, places := m.originalsAtHome(m.crawl), append([]*collection.Reader{m.capturesOf(m.crawl), m.capturesOf(leaving...)}, formerHomes...)
+	places := append([]*collection.Reader{m.capturesOf(m.crawl), m.capturesOf(leaving...)}, formerHomes...)
 	var sources []*collection.Originals
 	for _, secret := range []bool{false, true} { // One that is withheld is the last resort.
 		for _, place := range places {
@@ -306,10 +328,7 @@ func (m *match) findOriginals(ctx context.Context) error {
 	}
 	lacking := map[int64]bool{}
 	for revisit, err := range m.revisits(ctx, m.crawl.ID) {
-		var lacks bool
-		if err == nil {
-			lacks, err = lacksOriginal(ctx, home, revisit)
-		}
+		lacks := true
 		for i := 0; err == nil && lacks && i < len(sources); i++ {
 			var original collection.Capture
 			var found bool
@@ -340,42 +359,27 @@ func (m *match) formerNeighbours(ctx context.Context, deleted []string) ([]*coll
 	return places, err
 }
 
-// hasAllOriginals reports whether an import is sure to need no reference.
+// hasAllOriginals reports whether an import's collection has a sound and open original for each of its revisits.
+// That ends its reference to a source which is damaged. It counts on no external source, since that is not matched when it leaves.
 func (c Catalog) hasAllOriginals(ctx context.Context, referrer ledger.Crawl) bool {
 	m := &match{Catalog: c, indexes: archive.NewIndex(c.Store, matchedIndexBytes)}
-	home := m.originalsAtHome(referrer)
+	home := m.home(referrer)
+	originals := home.Originals(func(o *collection.Capture) (bool, error) {
+		if o.Secret || o.IsImported() {
+			return !o.Secret && !o.Deleted, nil
+		}
+		return ledger.View(m.Ledger, func(s *rules.State) bool {
+			return s.Collections.IsReliable(referrer.Record.Collection, o.Crawl, o.Payload(o.Crawl).Crawl)
+		}), nil
+	})
 	for revisit, err := range m.revisits(ctx, referrer.ID) {
-		if err != nil {
+		if err != nil || home == nil {
 			return false
-		} else if lacks, err := lacksOriginal(ctx, home, revisit); lacks || err != nil {
+		} else if _, found, err := originals.Of(ctx, revisit); !found || err != nil {
 			return false
 		}
 	}
 	return true
-}
-
-// originalsAtHome counts on no external source of a crawl's collection, since that is not matched when it leaves, and on nothing that may be withheld. It may return nil, as home does.
-func (m *match) originalsAtHome(c ledger.Crawl) *collection.Originals {
-	home := m.home(c)
-	if home == nil {
-		return nil
-	}
-	return home.Originals(func(o *collection.Capture) (bool, error) {
-		if o.IsImported() {
-			return !o.Deleted, nil
-		}
-		return !o.Secret && ledger.View(m.Ledger, func(s *rules.State) bool {
-			return s.Collections.IsReliable(c.Record.Collection, o.Crawl, o.Payload(o.Crawl).Crawl)
-		}), nil
-	})
-}
-
-func lacksOriginal(ctx context.Context, home *collection.Originals, revisit *collection.Capture) (bool, error) {
-	if home == nil {
-		return true, nil
-	}
-	_, found, err := home.Of(ctx, revisit)
-	return !found && err == nil, err
 }
 
 // peers returns the imports that have captures in the collections that the crawl has left. Of one whose record is damaged it gives only the id.

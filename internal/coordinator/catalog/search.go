@@ -39,6 +39,7 @@ type Filter struct {
 	Collection string // its id
 	Warning    crawl.WarningCode
 	Imports    bool // only those
+	Pruned     bool // the pruned runs of the Collection, in place of the crawls that are listed
 }
 
 // A Page is a part of a list, newest first. Of a crawl whose record is damaged it has only the ID, so that one cannot hide all others.
@@ -78,6 +79,9 @@ func (c Catalog) Search(ctx context.Context, query ledger.Query, filter Filter) 
 	}
 	filter.Name = strings.ToLower(filter.Name)
 	s := &search{Catalog: c, Query: query, Filter: filter, tags: tree.Tagged(tags...), began: time.Now(), found: map[string]ledger.Crawl{}}
+	if filter.Pruned {
+		return s.searchPruned(ctx)
+	}
 	if err := s.searchDamaged(ctx); err != nil {
 		return Page{}, err
 	}

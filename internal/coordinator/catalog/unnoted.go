@@ -74,7 +74,7 @@ func (m *match) unnotedMenders(ctx context.Context) (ids []string, _ error) {
 	}
 	later := map[string]bool{}
 	for _, left := range homes {
-		for _, e := range undone { // keep_days may have taken the mender's seed.
+		for _, e := range undone { // An earlier format's keep_days may have taken the mender's seed.
 			if c, found, err := left.Mended(ctx, &collection.Capture{Entry: e, Key: e.URLKey()}, false, nil); err != nil {
 				return nil, err
 			} else if found {

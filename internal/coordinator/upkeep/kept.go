@@ -140,6 +140,8 @@ func (e *examiner) examine(ctx context.Context, kept ledger.Kept, id string) (ne
 		switch {
 		case left == nil:
 			unneeded = append(unneeded, id)
+		case left.Whole:
+			needed = append(needed, id)
 		case left.Changed || archive.IsWorthThinning(left.Records.Bytes(), kept.Idle[id].Bytes):
 			thick = append(thick, id)
 		default:

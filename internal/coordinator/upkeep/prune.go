@@ -21,7 +21,7 @@ const (
 	maxUnexamined, examPatience = 1000, 10 * time.Minute
 )
 
-// A pruner deletes the runs that are older than their schedules' keep_days.
+// A pruner takes the runs that are older than their schedules' keep_days off the lists. See rules/pruned.go.
 type pruner struct {
 	catalog catalog.Catalog
 	looked  map[pruning]time.Time
@@ -55,7 +55,8 @@ func (p *pruner) pruneSome(ctx context.Context, s ledger.Schedule) (more bool, _
 	for query := (ledger.Query{Tenant: s.Record.Tenant, Before: catalog.FirstID(before), Limit: prunedAtOnce}); query.Before != "" && pruned < prunedAtOnce; {
 		page, err := p.catalog.Search(ctx, query, catalog.Filter{Schedule: s.ID})
 		for _, run := range slices.Backward(page.Crawls) {
-			if err == nil && crawl.State(run.Record.GetState()).Ended() && run.Record.Finished < before.UnixNano() {
+			isDue := crawl.State(run.Record.GetState()).Ended() && run.Record.Finished < before.UnixNano()
+			if err == nil && isDue && !ledger.Ask(p.catalog.Ledger, (*rules.Catalog).IsSpared, run) {
 				pruned, err = pruned+1, p.catalog.Prune(ctx, run)
 			}
 		}

@@ -209,7 +209,7 @@ func (r *retirer) purge(ctx context.Context) error {
 	maps.DeleteFunc(r.purged, func(id string, _ purged) bool { return deletions[id] == nil })
 	due := maps.Clone(deletions)
 	firm := r.deleted.Passed(r.cfg.Ledger, slices.Collect(maps.Keys(due)))
-	// A restore could bring back a pruned run without the later ones that have made it spare.
+	// No user has asked for these deletions, so their files stay for as long as a restore could bring the runs back.
 	maps.DeleteFunc(due, func(id string, d *wire.Deletion) bool { return d.Pruned && !firm[id] })
 	maps.DeleteFunc(due, func(id string, _ *wire.Deletion) bool { return !expired[id] && !r.purged[id].isDue(now) })
 	prepare := func(ctx context.Context) error { return r.prepareErasing(ctx, due, firm) }

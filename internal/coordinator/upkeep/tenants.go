@@ -61,7 +61,7 @@ func (c *tenantClearer) clearSome(ctx context.Context, tenant string, p *clearin
 	}
 	var failure error
 	for _, record := range remains.Collections { // They go before their crawls, which then need not leave their indexes one by one.
-		failure = errors.Join(failure, c.catalog.DeleteCollection(ctx, call, record))
+		failure = errors.Join(failure, c.catalog.DeleteCollection(ctx, call, record, true))
 	}
 	if len(remains.Schedules)+len(remains.Unended)+len(remains.Collections)+len(remains.Blocks) > 0 {
 		return failure

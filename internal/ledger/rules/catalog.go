@@ -19,7 +19,6 @@ type Catalog struct {
 	keptOf     sortedSets[string]         // by tenant, apart from those that are settled
 	keptIn     sortedSets[string]         // by the collection that has some of their captures
 	prunedIn   sortedSets[string]         // by the collection that they were in
-	lastOf     sortedSets[string]         // by schedule
 	needers    sortedSets[string]         // by crawl: those in the ledger that need it
 	readers    sortedSets[string]         // by tenant: the crawls that read their collections, and have not ended
 	doubted    map[string]*wire.KeptCrawl // those that are not known to be needed
@@ -52,7 +51,6 @@ func (s *Catalog) init(all *State) {
 		keptOf:     sortedSets[string]{},
 		keptIn:     sortedSets[string]{},
 		prunedIn:   sortedSets[string]{},
-		lastOf:     sortedSets[string]{},
 		needers:    sortedSets[string]{},
 		readers:    sortedSets[string]{},
 		doubted:    map[string]*wire.KeptCrawl{},

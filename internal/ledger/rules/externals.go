@@ -95,8 +95,9 @@ func (s *Collections) moveTo(t *Tx, c Crawl, to string) {
 	})
 }
 
-// noteMoving takes the next record of a crawl that has not ended, which may name another collection.
+// noteMoving completes the next record of a crawl that has not ended, which may name another collection.
 func (s *Collections) noteMoving(t *Tx, c *crawlState, next *wire.CrawlRecord) {
+	next.HasMoved = hasMoved(c.record, next.Collection)
 	if next.Collection != c.record.Collection && c.spec.OnlyNew != nil {
 		s.editExternalSource(t, c.id, next.Tenant, func(g *wire.ExternalSource) {
 			g.Doubted, g.Moved = true, true

@@ -5,6 +5,8 @@ package rules
 //	in use: it has a retry, or it is the base of a schedule or of a crawl in the ledger, or such a crawl needs it (needs.go).
 //	idle:   none of that holds. The leader examines what retired crawls and its collection need of it (package catalog).
 //	needed: the leader has found such a need. Another deletion puts that in doubt, and the leader examines the crawl again.
+//
+// A pruned run of a collection has such a mark too, but keeps all its records: see pruned.go.
 
 import (
 	"maps"
@@ -19,7 +21,8 @@ import (
 func (s *Catalog) setKept(id string, kept *wire.KeptCrawl) {
 	s.indexKept(id, s.kept[id], (*sortedSet).remove, -1)
 	s.indexKept(id, kept, (*sortedSet).add, +1)
-	if kept.GetThinned() {
+	mayHaveRetired := kept == nil && s.kept[id].GetSettled() // The crawl's record then has the mark.
+	if kept.GetThinned() || mayHaveRetired {
 		s.config.Retirements.Changed(id)
 	}
 	setOrDelete(s.kept, id, kept)
@@ -44,9 +47,6 @@ func (s *Catalog) indexKept(id string, kept *wire.KeptCrawl, edit func(*sortedSe
 	}
 	if kept.Member != nil {
 		s.keptIn.edit(kept.Collection, id, edit)
-	}
-	if kept.LastOf != "" {
-		s.lastOf.edit(kept.LastOf, id, edit)
 	}
 	if kept.Pruned && kept.Collection != "" || kept.Member.GetPruned() {
 		s.prunedIn.edit(kept.Collection, id, edit)
@@ -107,7 +107,20 @@ func (s *Catalog) tenantsInDoubt() map[string]bool {
 	for id, kept := range s.doubted {
 		tenants[kept.Tenant] = tenants[kept.Tenant] || s.awaitsRetirement(id)
 	}
+	for _, id := range s.orphans() {
+		tenants[s.kept[id].Tenant] = tenants[s.kept[id].Tenant] || s.awaitsRetirement(id)
+	}
 	return tenants
+}
+
+// orphans returns some of the crawls that had captures in each collection which has been deleted.
+func (s *Catalog) orphans() (ids []string) {
+	for collection, all := range s.keptIn {
+		if s.collections.byID[collection] == nil {
+			ids = append(ids, all.last(KeysPerTxn, "")...)
+		}
+	}
+	return ids
 }
 
 // Kept is the deleted crawls and the catalog, at one revision.
@@ -144,12 +157,8 @@ func (s *Catalog) Kept(now time.Time, patience time.Duration, passOver func(id, 
 	for id := range s.doubted {
 		doubt(id)
 	}
-	for collection, ids := range s.keptIn {
-		if s.collections.byID[collection] == nil {
-			for _, id := range ids.last(KeysPerTxn, "") {
-				doubt(id)
-			}
-		}
+	for _, id := range s.orphans() {
+		doubt(id)
 	}
 	for id := range s.unapplied {
 		if d := s.deleted[id]; d != nil && d.At < overdue.UnixNano() && !behind[d.Tenant] {
@@ -194,7 +203,11 @@ func (s *Catalog) EraseKept(t *Tx, ids []string) {
 // NoteNeeded ends the doubt about a crawl, unless another has come since it was examined.
 func (s *Catalog) NoteNeeded(t *Tx, id string, examined Kept) {
 	if kept := examined.Doubted[id]; kept != nil && !kept.Needed && kept == s.kept[id] {
-		s.editKept(t, id, func(kept *wire.KeptCrawl) { kept.Needed, kept.Unreadable = true, false })
+		s.editKept(t, id, func(kept *wire.KeptCrawl) {
+			kept.Needed, kept.Unreadable = true, false
+			// An earlier format may have pruned it just before the upgrade.
+			kept.Settled = kept.Settled || s.IsPrunedMember(Crawl{ID: id}) && !kept.Thinned
+		})
 	}
 }
 
@@ -220,7 +233,6 @@ type Applied struct {
 // Thinned is what is left of a kept crawl.
 type Thinned struct {
 	Bytes, Listed int64
-	Settled       bool
 }
 
 // Change reports false if another change has taken that version.
@@ -246,7 +258,7 @@ func (s *Catalog) Change(t *Tx, next *wire.Catalog, applied Applied) bool {
 			if left, thinned := applied.Thinned[id]; thinned {
 				s.collections.doubtExternalSource(t, id)
 				freed[kept.Tenant] += kept.Bytes - left.Bytes
-				kept.Bytes, kept.Thinned, kept.Settled, kept.Needed = left.Bytes, true, left.Settled, left.Settled
+				kept.Bytes, kept.Thinned, kept.Settled, kept.Needed = left.Bytes, true, false, false
 				if was := proto.CloneOf(kept.Member); was != nil {
 					if kept.Member.Urls, kept.Member.Bytes = left.Listed, left.Bytes; left.Listed == 0 {
 						kept.Member = nil

@@ -54,7 +54,7 @@ func (s *Collections) Labelled(c Crawl, label *wire.Label) Crawl {
 	if label != nil && json.Unmarshal(label.Labels, &labels) == nil {
 		c.Spec.SetLabels(labels)
 		c.Record = proto.CloneOf(c.Record)
-		c.Record.Collection = label.Collection
+		c.Record.Collection, c.Record.HasMoved = label.Collection, c.Record.HasMoved || label.HasMoved
 	}
 	if s.byID[c.Record.Collection] == nil {
 		c.Spec.Collection = ""
@@ -78,12 +78,14 @@ func (s *Collections) current(t *Tx, c Crawl) (Crawl, error) {
 
 // Relabel changes the labels of a crawl that was shown as ended. The key is as for Edit.
 // Its retries move with it. It fails with ErrStale unless it is given those that have retired.
+// A pruned run can only be moved.
 func (s *Collections) Relabel(t *Tx, ended Crawl, retries []Crawl, key string, edit func(*crawl.Spec) error) error {
 	var request string
 	if key != "" {
 		request = olderChange(ended.ID, changeKeyDigest(key))
 	}
-	if s.catalog.isGone(t, ended.ID) || ended.Kept != nil {
+	isHidden := s.catalog.isGone(t, ended.ID) || ended.Kept != nil
+	if isHidden && !s.catalog.IsPrunedMember(ended) {
 		return ErrNoCrawl
 	} else if ended.HasChangeKey(key) || s.requests.earlierRequest(t, request) != "" {
 		return nil
@@ -103,6 +105,11 @@ func (s *Collections) Relabel(t *Tx, ended Crawl, retries []Crawl, key string, e
 	if err != nil {
 		return err
 	}
+	if isHidden {
+		if err := s.catalog.movePruned(t, c, collection); err != nil || collection == c.Record.Collection {
+			return err
+		}
+	}
 	if collection != c.Record.Collection {
 		s.moveBetweenBacklogs(t, c, collection)
 		if err := s.moveRetries(t, c, retries, collection); err != nil {
@@ -119,7 +126,15 @@ func (s *Collections) putLabel(t *Tx, c Crawl, collection string) {
 	if collection != c.Record.Collection {
 		s.moveTo(t, c, collection)
 	}
-	t.put(keyLabel+c.ID, &wire.Label{Tenant: c.Record.Tenant, Labels: compactJSON(c.Spec.Labels()), Collection: collection})
+	t.put(keyLabel+c.ID, &wire.Label{
+		Tenant: c.Record.Tenant, Labels: compactJSON(c.Spec.Labels()),
+		Collection: collection, HasMoved: hasMoved(c.Record, collection),
+	})
+}
+
+// hasMoved reports whether a crawl will have left a collection, once its record names the one with an id, or none.
+func hasMoved(record *wire.CrawlRecord, to string) bool {
+	return record.HasMoved || record.Collection != "" && record.Collection != to
 }
 
 func (s *Collections) moveRetries(t *Tx, c Crawl, read []Crawl, collection string) error {

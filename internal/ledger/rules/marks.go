@@ -1,11 +1,11 @@
 package rules
 
-// A crawl that is deleted but kept has a mark (kept.go). Most runs of a watch keep a page for as long as their collection
-// exists, so their marks would fill the ledger. Such a mark therefore retires to the catalog, as the run's record did before it.
+// A crawl that is deleted but kept has a mark (kept.go). The pruned runs of a collection stay for years,
+// so their marks would fill the ledger. Such a mark therefore retires to the catalog, as the run's record did before it.
 //
 // The transaction that gives the catalog a mark also deletes its key. To the ledger the run is then like any other retired
 // crawl whose captures are in its collection, and only whoever reads its record sees the mark, as Crawl.Kept.
-// A mark in the ledger overrides one in the catalog, and returns there when the run or its collection is deleted.
+// A mark in the ledger overrides one in the catalog, and returns there when the run is moved or deleted, or its collection is deleted.
 
 import (
 	"time"
@@ -26,10 +26,10 @@ func (s *Catalog) markOf(c Crawl) *wire.KeptCrawl {
 	return c.Kept
 }
 
-// isFinal reports whether only a deletion can change a run's mark.
+// isFinal reports whether only a move or a deletion can change a run's mark.
 func (s *Catalog) isFinal(id string) bool {
 	kept := s.kept[id]
-	return s.settled[id] && kept.Needed && kept.LastOf == "" && kept.Member.GetPruned() && s.IsPruned(id) && !s.unapplied[id] &&
+	return s.settled[id] && kept.Needed && kept.Member.GetPruned() && s.IsPruned(id) && !s.unapplied[id] &&
 		s.collections.externals[id] == nil && s.collections.labels[id] == nil && !s.isInUse(id)
 }
 
@@ -57,7 +57,11 @@ func (s *Catalog) dropMarks(t *Tx, taken map[string]*wire.KeptCrawl) {
 }
 
 // ReturnMark takes the retired mark of a run whose collection has been deleted back into the ledger, if there is room. It needs none in the store.
-func (s *Catalog) ReturnMark(t *Tx, id string, mark *wire.KeptCrawl) {
+// The mark was read at one value of the catalog's Relabelled. At any other, the run may have moved to a collection that stays.
+func (s *Catalog) ReturnMark(t *Tx, id string, mark *wire.KeptCrawl, relabelled int64) {
+	if t.depend(keyCatalog); relabelled != s.root.GetRelabelled() {
+		return
+	}
 	if !s.isGone(t, id) && s.collections.byID[mark.Collection] == nil && len(s.keptIn[mark.Collection]) < MaxReturnedMarks {
 		t.put(keyKept+id, mark)
 	}

@@ -134,6 +134,13 @@ func (s *Collections) stillHas(t *Tx, c *wire.CollectionRecord) bool {
 	return s.collection(t, c.Tenant, c.Name).GetId() == c.Id
 }
 
+// dependOn makes a decision stand only if the collection with an id is not changed or deleted meanwhile.
+func (s *Collections) dependOn(t *Tx, id string) {
+	if c := s.byID[id]; c != nil {
+		t.depend(keyCollection + CollectionPath(c.Tenant, c.Name))
+	}
+}
+
 // Reindex drops a collection's tables, if a damaged one is among them. The leader then enters all its crawls again.
 func (s *Collections) Reindex(t *Tx, c *wire.CollectionRecord, damaged string) {
 	if t.depend(keyTable + c.Id + "/" + damaged); !s.stillHas(t, c) || s.indexes[c.Id].tables[damaged] == nil {

@@ -18,7 +18,7 @@ const (
 	readersGrace = 10 * time.Minute
 	// clockSlack is far more than two coordinators' clocks differ.
 	clockSlack = time.Minute
-	// A reader yields at most once in yieldRest. It does so for a pruned run only after prunedPatience, since a watch prunes all day.
+	// A reader yields at most once in yieldRest. It does so for a run that keep_days has deleted only after prunedPatience.
 	yieldRest, prunedPatience = 10 * time.Minute, 6 * time.Hour
 )
 

@@ -1,14 +1,107 @@
 package rules
 
-// Nobody has discarded a run that keep_days has deleted. So backups and checks reach what remains of it, until its collection is deleted.
+// What keep_days does to an old run depends on where the run is:
+//
+//	in a collection:   it is pruned. It leaves the lists of crawls, and nothing of it is erased. No capture can stand
+//	                   for another, since a block or a release may later show one and hide the other.
+//	no longer in one:  it is spared, or moving a run or deleting a collection would hand years of captures to keep_days.
+//	never in one:      it is deleted.
+//
+// Nobody has discarded a run that keep_days has taken. So backups and checks reach it, until a user erases it.
+// Formats before 15 thinned the pruned runs of collections. Those keep what they have.
 
 import (
 	"cmp"
+	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/wire"
 )
+
+// Prune takes a run off the lists, if its schedule still says that it is too old. For asked, see mayBeNeeded.
+func (s *Catalog) Prune(t *Tx, run Crawl, asked int64) error {
+	keep := s.schedules.schedule(t, run.Record.Schedule).Keep()
+	if keep == 0 || t.env.Now.Add(-keep).UnixNano() < run.Record.Finished {
+		return nil
+	}
+	return s.deleteCrawl(t, run, asked, true)
+}
+
+// IsSpared reports whether keep_days leaves a run alone, since that has left its collection or outlived it.
+func (s *Catalog) IsSpared(run Crawl) bool {
+	hasHadOne := run.Record.Collection != "" || run.Record.HasMoved || run.Spec.ReadsCollection()
+	return hasHadOne && s.collections.byID[run.Record.Collection] == nil
+}
+
+// keepWhole completes the mark of a run that is being pruned in a collection.
+// The mark is settled from the start, so the run is never examined, and whatever the run needs of others stays too.
+func (s *Catalog) keepWhole(t *Tx, run Crawl, mark *wire.KeptCrawl) {
+	mark.Member = ownMember(run)
+	mark.Member.Deleted, mark.Member.Pruned, mark.Member.Whole = true, true, true
+	mark.Settled, mark.Needed = true, true
+	notePrunedArrival(t, mark.Tenant)
+}
+
+// notePrunedArrival makes a collection's deletion that is under way look again.
+func notePrunedArrival(t *Tx, tenant string) {
+	if !t.writes(keyDependents + tenant) {
+		t.touch(keyDependents + tenant)
+	}
+}
+
+// IsPrunedMember reports whether a crawl is a pruned run whose captures are in a collection.
+func (s *Catalog) IsPrunedMember(c Crawl) bool {
+	return s.IsPrunedRun(c) && s.WasPrunedMember(c)
+}
+
+// WasPrunedMember is IsPrunedMember, but stays true from the deletion of the run's collection until the run is examined.
+func (s *Catalog) WasPrunedMember(c Crawl) bool { return s.markOf(c).GetMember().GetPruned() }
+
+// PrunedIn returns the pruned runs of a collection whose marks are in the ledger. The catalog has the others.
+func (s *Catalog) PrunedIn(collection string) []string {
+	return slices.DeleteFunc(slices.Clone(s.keptIn[collection]), func(id string) bool {
+		return !s.kept[id].Member.Pruned
+	})
+}
+
+// movePruned gives a pruned run's mark another collection, and so takes it back into the ledger if it has retired.
+func (s *Catalog) movePruned(t *Tx, run Crawl, to string) error {
+	mark := proto.CloneOf(s.markOf(run))
+	if to == "" {
+		return &BoundError{"collection", "a run that keep_days has pruned is only found through its collection; name another"}
+	} else if to == mark.Collection {
+		return nil
+	}
+	s.collections.dependOn(t, mark.Collection)
+	mark.Collection = to
+	mark.Hidden = false // The catalog must forget the old mark.
+	t.put(keyKept+run.ID, mark)
+	notePrunedArrival(t, mark.Tenant)
+	return nil
+}
+
+// RetiredMarks is how many pruned runs of a collection the catalog had, at one value of its Relabelled.
+type RetiredMarks struct {
+	Count      int
+	Relabelled int64
+}
+
+// CheckNonePruned fails if deleting a collection would erase pruned runs, or with ErrStale if it cannot tell.
+func (s *Catalog) CheckNonePruned(t *Tx, c *wire.CollectionRecord, retired RetiredMarks) error {
+	t.depend(keyDependents + c.Tenant)
+	if t.depend(keyCatalog); retired.Relabelled != s.root.GetRelabelled() {
+		return ErrStale
+	}
+	runs := retired.Count + len(s.PrunedIn(c.Id))
+	if runs == 0 || s.collections.byID[c.Id] == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: deleting the collection would erase the captures of the runs that keep_days has pruned, "+
+		"of which it has %d, and those may be the only copies. List the runs with `fairshare list --collection %s --pruned` "+
+		"and move them to another collection, or erase them too with erase_pruned (--erase-pruned)", ErrConflict, runs, c.Name)
+}
 
 // IsPruned reports whether a crawl is such a run, and has its mark in the ledger. Whoever has the crawl's record should ask IsPrunedRun.
 func (s *Catalog) IsPruned(id string) bool { return s.staysPruned(s.kept[id]) }
@@ -73,15 +166,11 @@ func (s *Catalog) discard(t *Tx, run Crawl, mark *wire.KeptCrawl) {
 	t.put(keyKept+run.ID, kept)
 }
 
-// noteSuccession is for a run that is being pruned. One that no later run repeats yet can spare nothing, so it is examined again with the next.
-func (s *Catalog) noteSuccession(t *Tx, run Crawl, kept *wire.KeptCrawl) {
-	schedule := run.Record.Schedule
-	if latest := s.schedules.schedule(t, schedule).Runs.GetCrawl(); latest == run.ID || s.crawls.byID[latest] != nil && !s.crawls.byID[latest].state().Ended() {
-		kept.LastOf = schedule
-	}
-	for _, id := range s.lastOf[schedule].last(HeadsPerTxn, "") {
-		if kept.Member.Finished && id < run.ID {
-			s.editKept(t, id, func(earlier *wire.KeptCrawl) { earlier.LastOf, earlier.Needed, earlier.Settled = "", false, false })
-		}
+// DiscardOrphan has a pruned run whose collection has been deleted wait until its references are known.
+func (s *Catalog) DiscardOrphan(t *Tx, run Crawl) {
+	t.depend(keyKept + run.ID)
+	if mark := s.kept[run.ID]; mark.GetMember().GetPruned() && !s.IsPruned(run.ID) {
+		run.MayBeReferenced, run.Discard = true, mark.Discard
+		s.discard(t, run, mark)
 	}
 }

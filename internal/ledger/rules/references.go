@@ -105,6 +105,9 @@ func (s *Collections) NoteReferences(t *Tx, source, tenant string, references ma
 		}
 		g.Doubted = true
 	})
+	if s.catalog.kept[source].GetSettled() && !s.catalog.IsPruned(source) { // Its collection is gone, so it is held from now on.
+		s.catalog.editKept(t, source, func(kept *wire.KeptCrawl) { kept.Settled = false })
+	}
 }
 
 // DropImportsReferences lets a crawl go although imports may have their originals in it.

@@ -172,14 +172,6 @@ func (s *Catalog) Delete(t *Tx, doomed Crawl, asked int64) error {
 	return s.deleteCrawl(t, doomed, asked, false)
 }
 
-// Prune is Delete for a run, if its schedule still says that it is too old. Its collection loses nothing until it has been examined.
-func (s *Catalog) Prune(t *Tx, run Crawl, asked int64) error {
-	if keep := s.schedules.schedule(t, run.Record.Schedule).Keep(); keep == 0 || t.env.Now.Add(-keep).UnixNano() < run.Record.Finished {
-		return nil
-	}
-	return s.deleteCrawl(t, run, asked, true)
-}
-
 func (s *Catalog) deleteCrawl(t *Tx, doomed Crawl, asked int64, pruned bool) error {
 	id, record, c := doomed.ID, doomed.Record, s.crawls.crawl(t, doomed.ID)
 	if c != nil && !c.state().Ended() {
@@ -200,15 +192,18 @@ func (s *Catalog) deleteCrawl(t *Tx, doomed Crawl, asked int64, pruned bool) err
 		}
 		return nil
 	}
+	if pruned {
+		if s.collections.dependOn(t, current.Record.Collection); s.IsSpared(current) {
+			return nil
+		}
+	}
 	t.depend(keyDependents + record.Tenant)
 	s.schedules.noteRunDeleted(t, doomed)
 	kept := &wire.KeptCrawl{Tenant: record.Tenant, Bytes: ChargedBytes(doomed.Head), At: t.env.Now.UnixNano(), Collection: current.Record.Collection}
 	kept.Secret, kept.Pruned, kept.Discard = current.IsSignedIn(), pruned, doomed.Discard
 	needed := s.mayBeNeeded(t, doomed, asked) || s.collections.isExternalSource(t, id) || mayBeReferenced(current) || len(s.collections.ReferencesTo(id)) > 0 || s.collections.isWhollyReferenced(id)
-	if s.collections.byID[kept.Collection] != nil && pruned {
-		kept.Member = ownMember(current)
-		kept.Member.Deleted, kept.Member.Pruned = true, true
-		s.noteSuccession(t, current, kept)
+	if pruned && kept.Collection != "" {
+		s.keepWhole(t, current, kept)
 	} else {
 		s.leaveCollection(t, current, kept, needed)
 	}

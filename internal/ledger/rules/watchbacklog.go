@@ -157,6 +157,7 @@ type BacklogChange struct {
 	DueBacklog
 	After     *wire.Backlog
 	Unlisted  bool                     // it does not have them after all
+	Partial   map[string]bool          // by crawl: it may lack some of what that has found
 	Overflows map[string]*wire.Warning // by crawl
 }
 
@@ -179,7 +180,8 @@ func (s *Collections) ChangeBacklog(t *Tx, c BacklogChange) {
 		// A run that began before the list was doubted has trusted it, and has not searched the runs before it.
 		// A cancel leaves links in a divided crawl's mail, and pages that its root has not adopted. No frontier has those.
 		inTransit := now.isDivided() && now.state() == crawl.Cancelled
-		if head.BacklogMark = markOf(c.Collection, c.After); c.Unlisted || inTransit || now.record.Created < c.After.GetDoubtedAt() {
+		isPartial := c.Unlisted || c.Partial[ended.ID] || inTransit
+		if head.BacklogMark = markOf(c.Collection, c.After); isPartial || now.record.Created < c.After.GetDoubtedAt() {
 			head.BacklogMark = noBacklog
 		}
 		if w := c.Overflows[ended.ID]; w != nil {
@@ -228,7 +230,8 @@ func (s *Collections) moveBetweenBacklogs(t *Tx, c Crawl, to string) {
 		if !crawl.State(c.Record.State).Ended() { // Its URLs will go into the new backlog when it ends.
 			arrival = ""
 		}
-		s.doubtBacklog(t, c.Record.Collection, c.IsSignedIn(), "", append([]string{c.ID}, s.catalog.Retries(c.ID)...)...)
-		s.doubtBacklog(t, to, c.IsSignedIn(), arrival)
+		signedIn := c.IsSignedIn() || s.catalog.markOf(c).GetSecret() // The record of a pruned run no longer says.
+		s.doubtBacklog(t, c.Record.Collection, signedIn, "", append([]string{c.ID}, s.catalog.Retries(c.ID)...)...)
+		s.doubtBacklog(t, to, signedIn, arrival)
 	}
 }

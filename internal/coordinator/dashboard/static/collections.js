@@ -12,6 +12,7 @@ import { importFiles, importsOf } from "./imports.js";
 import { latestCrawls } from "./list.js";
 import { metadataFacts, metadataFields } from "./metadata.js";
 import { downloadCollection } from "./package.js";
+import { prunedRuns } from "./pruned.js";
 import { watchNews } from "./repeat.js";
 import { searchCard } from "./search.js";
 import { sitesOf } from "./sites.js";
@@ -63,7 +64,7 @@ export function collectionPage(main, { me, id: name, query, signal }) {
       showSites(latest);
       if (!before) main.replaceChildren(head, about, sites,
         searchCard(name, tenant, h("p", {}, h("a", { href: linkTo({ name, tenant }, "changes") }, "See what has changed"))),
-        h("div", { class: "columns" }, pages, captures), latestCrawls("Crawls", own, me, signal), importsOf(own, signal));
+        h("div", { class: "columns" }, pages, captures), latestCrawls("Crawls", own, me, signal), prunedRuns(own, me, signal), importsOf(own, signal));
       if (!before || ["public_url", "crawls", "last"].some((key) => before[key] !== latest[key])) search();
       document.title = `${latest.title || name} · fairshare`;
       render(head, header(latest, { me, tenant }, refresh));
@@ -141,7 +142,11 @@ const shareCollection = ({ public_url, name }) => dialog({ title: "Share this co
   copyField("For Memento clients", `${public_url}/timemap/link/`, "Add a URL, to get its TimeMap."));
 
 function deleteCollection({ name, public_url }, tenant) {
-  const submit = () => order("DELETE", path`/v1/collections/${name}`, { tenant }).then(() => { location.hash = "/collections"; });
+  const url = path`/v1/collections/${name}`;
+  const submit = (read) => order("DELETE", `${url}?erase_pruned=${read.checked("erase_pruned")}`, { tenant })
+    .then(() => { location.hash = "/collections"; });
   dialog({ title: "Delete this collection?", verb: "Delete collection", danger: true, submit },
-    h("p", {}, "Its crawls stay, in no collection.", public_url && " Every link to it that anyone has cited stops working."));
+    h("p", {}, "Its listed crawls stay, in no collection.", public_url && " Every link to it that anyone has cited stops working."),
+    field("Erase its pruned runs", h("input", { type: "checkbox", name: "erase_pruned" }),
+      "A collection that has such runs is deleted only with them. They may have the only copies of older pages, so you may want to move them first."));
 }

@@ -106,7 +106,7 @@ function scheduleDialog({ title, schedule, base, seeds: known, context, layout, 
 
   const keeping = row(
     may(me, "admin") && field("Delete runs after so many days", numberInput("keep_days", schedule.keep_days, { min: 0, step: "any", placeholder: "never" }),
-      "In a collection, every version of each page stays. Outside one, nothing does."),
+      "In a collection they only leave the list, and all their captures stay. To save room there, store only what has changed."),
     field("Store only what has changed", h("input", { type: "checkbox", name: "dedup", checked: storesChanges(schedule) }),
       "If you delete a run, the pages that later ones need stay."));
   dialog({ title, verb: schedule.id ? "Save" : "Make schedule", submit }, layout({ ...crawlFields, times: timeFields(schedule), keeping, start: seeds.fields }));

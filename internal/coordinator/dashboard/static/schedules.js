@@ -93,6 +93,7 @@ export function schedulePage(main, { me, id, signal }) {
             ],
             may(me, "admin") && !s.site && button("Delete", remove, { class: "danger" }))),
         s.site && h("p", { class: "hint" }, `It makes the runs of ${s.site === "pages" ? "single pages among the sites" : "a site"} of its collection. To change or end it, edit ${s.site === "pages" ? "those sites" : "that site"} there.`),
+        s.advice && h("p", { class: "notice" }, s.advice),
         missedRun(s) && h("p", { class: "notice" }, missedRun(s)),
         h("div", { class: "columns" },
           h("div", { class: "stack" },

@@ -27,7 +27,8 @@ func (s *Service) addCollectionRoutes(r *httpapi.Router) {
 		Summary: "Change a collection's title, access, search, watch or metadata"}, s.updateCollection)
 	httpapi.Add(r, httpapi.Route{ID: "delete-collection", Access: httpapi.Admin, Method: http.MethodDelete, Path: "/v1/collections/{name}",
 		Summary: "Delete a collection and its sites. Its crawls stay, in no collection",
-		Details: "It is refused with 409 while a schedule names it, other than those of its sites."}, s.deleteCollection)
+		Details: "It is refused with 409 while a schedule names it, other than those of its sites. " +
+			"It is also refused while it has runs that keep_days has pruned, unless erase_pruned is true."}, s.deleteCollection)
 }
 
 func (s *Service) describeCollection(c ledger.Collection, err error) (api.Collection, error) {
@@ -143,15 +144,16 @@ func (s *Service) updateCollection(ctx context.Context, caller httpapi.Caller, i
 	})))
 }
 
-func (s *Service) deleteCollection(ctx context.Context, caller httpapi.Caller, in *httpapi.CollectionPath) (*struct{}, error) {
-	return nil, s.DeleteCollection(ctx, caller, *in)
+type deleteCollectionInput struct {
+	httpapi.CollectionPath
+	ErasePruned bool `query:"erase_pruned" doc:"Erase the runs that keep_days has pruned, with their captures. What other crawls need of them stays."`
 }
 
-// DeleteCollection leaves its crawls in no collection.
-func (s *Service) DeleteCollection(ctx context.Context, caller httpapi.Caller, path httpapi.CollectionPath) error {
-	c, err := s.cfg.Owned.Collection(ctx, caller, path)
+// deleteCollection leaves its crawls in no collection.
+func (s *Service) deleteCollection(ctx context.Context, caller httpapi.Caller, in *deleteCollectionInput) (*struct{}, error) {
+	c, err := s.cfg.Owned.Collection(ctx, caller, in.CollectionPath)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return s.cfg.Catalog.At(caller.Consistency).DeleteCollection(ctx, caller.Call, c.Record)
+	return nil, s.cfg.Catalog.At(caller.Consistency).DeleteCollection(ctx, caller.Call, c.Record, in.ErasePruned)
 }

@@ -51,7 +51,7 @@ func (s *Service) addImportRoutes(r *httpapi.Router) {
 	}))
 	httpapi.Add(r, httpapi.Route{ID: "delete-import", Method: http.MethodDelete, Path: "/v1/imports/{id}", Access: httpapi.Admin,
 		Summary: "Delete an import with its files and captures, also while it runs",
-		Details: "The revisits of other imports no longer replay if their originals were only in this one."}, s.deleteImport)
+		Details: "Its files stay, out of sight, for as long as the revisits of another import have originals in them."}, s.deleteImport)
 }
 
 type createImportInput struct {

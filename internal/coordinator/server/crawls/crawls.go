@@ -29,7 +29,8 @@ func (s *Service) addCrawlRoutes(r *httpapi.Router) {
 		Summary: "Change a crawl, also while it runs"}, s.updateCrawl)
 	httpapi.Add(r, httpapi.Route{ID: "delete-crawl", Method: http.MethodDelete, Path: "/v1/crawls/{id}", Access: httpapi.Admin,
 		Summary: "Delete a crawl that has ended, and its archive",
-		Details: "Its pages stay in the store, out of sight, for as long as its retries or the revisits of later crawls need them."}, s.deleteCrawl)
+		Details: "Its pages stay in the store, out of sight, for as long as its retries or the revisits of later crawls need them. " +
+			"It also erases a run that keep_days has pruned."}, s.deleteCrawl)
 	httpapi.Add(r, httpapi.Route{ID: "suspend-crawl", Method: http.MethodPost, Path: "/v1/crawls/{id}/suspend", Access: httpapi.Curator,
 		Key: httpapi.KeptByHandler, InOutage: httpapi.GoesOn,
 		Summary: "Stop fetching until the crawl is resumed"}, onChange("suspend", s.SuspendCrawl))

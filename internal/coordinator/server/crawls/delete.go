@@ -18,7 +18,7 @@ type deleteCrawlInput struct {
 }
 
 func (s *Service) deleteCrawl(ctx context.Context, caller httpapi.Caller, in *deleteCrawlInput) (*struct{}, error) {
-	_, err := s.cfg.Owned.CrawlOrInCare(ctx, caller, in.ID)
+	_, err := s.cfg.Owned.CrawlOrPruned(ctx, caller, in.ID)
 	if _, held := s.cfg.Owned.Hold(caller, in.ID); held && in.Discard {
 		return nil, s.cfg.Catalog.Discard(ctx, caller.Call, in.ID)
 	} else if errors.Is(err, pack.ErrDamaged) && !in.Discard {
@@ -36,7 +36,7 @@ func (s *Service) DeleteCrawl(ctx context.Context, caller httpapi.Caller, id str
 
 func (s *Service) delete(ctx context.Context, caller httpapi.Caller, id string, discard bool) error {
 	caller.Consistency = caller.Consistency.OrUnshown()
-	c, err := s.cfg.Owned.CrawlOrInCare(ctx, caller, id)
+	c, err := s.cfg.Owned.CrawlOrPruned(ctx, caller, id)
 	if errors.Is(err, pack.ErrDamaged) {
 		return s.deleteDamaged(ctx, caller, id, discard)
 	} else if err != nil {

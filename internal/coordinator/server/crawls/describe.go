@@ -188,7 +188,7 @@ func (s *Service) damageWarning(c ledger.Crawl) []api.Warning {
 		}
 	}
 	if ledger.Ask(s.cfg.Ledger, (*rules.Catalog).IsPrunedRun, c) {
-		w.Advice = "keep_days has deleted this run, and some of what it keeps is damaged or missing. Ask the operator to restore that. WASAPI has its other files. Deleting the run takes all its pages out of its collection."
+		w.Advice = "keep_days has pruned this run, and some of it is damaged or missing. Ask the operator to restore that. WASAPI has its other files. Deleting the run takes all its pages out of its collection."
 	}
 	if w.Count == 0 {
 		return nil

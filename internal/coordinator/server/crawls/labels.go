@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"sync/atomic"
 
@@ -17,6 +18,12 @@ import (
 
 // PatchCrawl applies a patch that has been checked. One that has only labels applies after the crawl has ended too.
 func (s *Service) PatchCrawl(ctx context.Context, caller httpapi.Caller, id string, patch api.CrawlPatch) (c api.Crawl, err error) {
+	if patch.Collection.Sent {
+		run, err := s.cfg.Owned.CrawlOrPruned(ctx, caller, id)
+		if err == nil && ledger.Ask(s.cfg.Ledger, (*rules.Catalog).IsPrunedMember, run) {
+			return s.movePruned(ctx, caller, run, patch)
+		}
+	}
 	var from string
 	if patch.Collection.Sent && !caller.Call.IsRepeat() {
 		if from, err = s.checkMove(ctx, caller, id, patch); err != nil {
@@ -96,6 +103,23 @@ func (s *Service) relabel(ctx context.Context, caller httpapi.Caller, id string,
 		return api.Crawl{}, err
 	}
 	return s.Crawl(ctx, caller, id)
+}
+
+// movePruned takes a pruned run to another collection, where it is a pruned run too.
+func (s *Service) movePruned(ctx context.Context, caller httpapi.Caller, run ledger.Crawl, patch api.CrawlPatch) (api.Crawl, error) {
+	if err := caller.MustBe(httpapi.Admin, "move a run that keep_days has pruned"); err != nil {
+		return api.Crawl{}, err
+	} else if !reflect.DeepEqual(patch, api.CrawlPatch{Collection: patch.Collection}) {
+		return api.Crawl{}, httpapi.Invalid("body", "keep_days has pruned the run, so only its collection can be changed")
+	}
+	err := s.cfg.Catalog.At(caller.Consistency).Relabel(ctx, caller.Call, run, caller.Key, func(spec *crawl.Spec) error {
+		patch.ApplyTo(spec)
+		return nil
+	})
+	if err != nil {
+		return api.Crawl{}, err
+	}
+	return s.Answer(s.cfg.Owned.CrawlOrPruned(ctx, caller, run.ID))
 }
 
 func errRetryMoved(of string) error {

@@ -103,6 +103,9 @@ func firstRun(record *wire.ScheduleRecord) (time.Time, error) {
 	return first, nil
 }
 
+const dedupAdvice = "In a collection, keep_days takes old runs off the lists and frees no room. " +
+	"Turn dedup on, so that unchanged pages are not stored again."
+
 func describeSchedule(s ledger.Schedule) (api.Schedule, error) {
 	spec, err := s.NextSpec()
 	shown := api.Schedule{
@@ -118,6 +121,9 @@ func describeSchedule(s ledger.Schedule) (api.Schedule, error) {
 	}
 	if s.Record.KeepDays > 0 {
 		shown.KeepDays = &s.Record.KeepDays
+		if spec.Collection != "" && spec.DedupAgainst == "" {
+			shown.Advice = dedupAdvice
+		}
 	}
 	return shown, err
 }

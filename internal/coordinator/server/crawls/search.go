@@ -33,7 +33,10 @@ func (s *Service) Search(ctx context.Context, caller httpapi.Caller, query api.C
 	if code := query.Warning; code != "" && code != catalog.AnyWarning && code.Advice() == "" {
 		return api.CrawlPage{}, httpapi.Invalid("query.warning", "neither any nor the code of a warning, such as url_failed")
 	}
-	filter.Name, filter.Schedule, filter.Warning = query.Name, query.Schedule, query.Warning
+	if query.Pruned && query.Collection == "" {
+		return api.CrawlPage{}, httpapi.Invalid("query.pruned", "name the collection whose pruned runs you want")
+	}
+	filter.Name, filter.Schedule, filter.Warning, filter.Pruned = query.Name, query.Schedule, query.Warning, query.Pruned
 	if query.Collection != "" {
 		c, err := s.cfg.Owned.Collection(ctx, caller, httpapi.CollectionPath{Name: query.Collection, Tenant: query.Tenant})
 		if errors.Is(err, ledger.ErrNoCollection) {

@@ -61,7 +61,7 @@ func (a AdminRules) CheckScheduling(ctx context.Context, caller Caller, id strin
 	})
 }
 
-// CheckPruning lets only an admin move a run that keep_days will delete, since its collection decides which of its pages stay.
+// CheckPruning lets only an admin move a run that keep_days will take, since its collection decides whether it is deleted.
 func (a AdminRules) CheckPruning(ctx context.Context, caller Caller, run ledger.Crawl) error {
 	return a.reserve(ctx, caller, "move a run of a schedule that has keep_days", func(s *rules.State, t *rules.Tx) bool {
 		return run.Record.Schedule != "" && s.Schedules.Current(t, run.Record.Schedule).Record.GetKeepDays() > 0

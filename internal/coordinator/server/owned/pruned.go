@@ -1,6 +1,6 @@
 package owned
 
-// A run that keep_days has deleted is not found, except by the calls that look after what remains of it.
+// A run that keep_days has pruned is not found, except by the calls that check, move or erase it.
 
 import (
 	"context"
