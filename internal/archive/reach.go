@@ -103,6 +103,8 @@ func (c Coverage) Covers(depth uint32, later *wire.Reach, laterDepth uint32) boo
 		return true
 	case depth > laterDepth && c.GoesDeeperThan(later): // The backlog may have the page's links too deep for the later crawl.
 		return false
+	case depth > laterDepth && c.Cut && later.MaxDepth <= crawl.MaxRankedDepth: // Likewise, since this is a shorter way.
+		return false
 	case c.tooDeep && own.GetMaxDepth()-int64(depth) < further:
 		return false
 	}
@@ -110,6 +112,9 @@ func (c Coverage) Covers(depth uint32, later *wire.Reach, laterDepth uint32) boo
 	narrower = narrower || later.LinkedFiles && !own.GetLinkedFiles()
 	return !c.outside || !narrower && !lacksAny(own.GetInclude(), later.Include)
 }
+
+// ReachedDepth reports whether max_depth has left any link out.
+func (c Coverage) ReachedDepth() bool { return c.tooDeep }
 
 // IsRunOf reports whether the crawl had only_new, and the seeds of a later one.
 func (c Coverage) IsRunOf(later *wire.Reach) bool {

@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/backlogs"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/partition/frontier"
+	"github.com/harborlight/fairshare/internal/partition/reread"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -122,7 +123,7 @@ func ReadRemains(ctx context.Context, objects store.Store, spec *crawl.Spec, pos
 	} else if len(stored.Entries) == 0 {
 		return nil, pack.ErrDamaged
 	}
-	r := &backlogs.Remains{TookUp: takesUpBacklog(spec, position)}
+	r := &backlogs.Remains{TookUp: takesUpBacklog(spec, position), Shallower: position.GetShallower()}
 	if spec.IsRetry() {
 		r.Retry = &spec.Retry
 	}
@@ -158,7 +159,8 @@ func ReadRemains(ctx context.Context, objects store.Store, spec *crawl.Spec, pos
 		r.Settled = append(r.Settled, backlogs.Key(key))
 	}
 	checkpoint, changes := frontierOf(stored.Entries)
-	queued, unread, err := frontier.ReadPending(ctx, objects, checkpoint, changes, backlogs.MaxURLs, backlogs.MaxBytes)
-	r.Queued, r.Unread = queued, r.Unread+unread
+	pending, err := frontier.ReadPending(ctx, objects, checkpoint, changes, backlogs.MaxURLs, backlogs.MaxBytes)
+	r.Queued, r.BetterWays, r.Unread = pending.URLs, pending.BetterWays, r.Unread+pending.Unread
+	r.LacksReadings = pending.LacksReadings || reread.LeavesSweep(spec.Scope, position, stored.Entries)
 	return r, err
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -46,6 +47,13 @@ type Remains struct {
 	Skipped []crawl.Entry // links whose pages it has left to a crawl that is no run of its watch
 	Unread  int64         // further pending URLs, for which no backlog has room
 	Settled []Key         // entries that it has looked up, and found in the collection
+
+	// These are of URLs to which it has found a better way than the one in their records. See depths.go.
+	BetterWays []crawl.Entry     // for which it has not read their pages
+	Shallower  map[uint64]uint32 // as in wire.Position
+	Depths     Depths
+	// LacksReadings says that its saved pages may lead to URLs of which no list here knows.
+	LacksReadings bool
 }
 
 // Join adds the unsaved URLs of another part of the same crawl, as far as a backlog could have room for them. The receiver may be nil.
@@ -66,6 +74,11 @@ func (r *Remains) Join(part *Remains) *Remains {
 	}
 	r.Queued, r.Aside, r.Settled = join(r.Queued, part.Queued), join(r.Aside, part.Aside), append(r.Settled, part.Settled...)
 	r.Unread += part.Unread
+	room := max(0, MaxURLs/2-len(r.BetterWays))
+	r.LacksReadings = r.LacksReadings || part.LacksReadings || len(part.BetterWays) > room
+	r.BetterWays = append(r.BetterWays, part.BetterWays[:min(room, len(part.BetterWays))]...)
+	r.Shallower = maps.Collect(maps.All(r.Shallower)) // It is a head's, and may be nil.
+	maps.Copy(r.Shallower, part.Shallower)
 	return r
 }
 
@@ -74,6 +87,8 @@ type Merged struct {
 	List     List
 	Claims   List // those that the crawl adds
 	Overflow Overflow
+	// IsPartial says that the list may lack URLs that the crawl has found, so that the next run must search its pages.
+	IsPartial bool
 }
 
 // An Overflow is the URLs that a backlog had no room for.
@@ -97,11 +112,12 @@ type merger struct {
 	*Remains
 	ctx      context.Context
 	old      map[Key]encodedEntry
-	outcomes map[Key]*outcome  // by the key as a link. It has all failures, and the other records that may matter
-	failures []*outcome        // in the order of their records
-	origins  map[string]origin // by the URL that led to an entry
-	seedKeys map[uint32]uint64 // by the seed's number
-	lists    map[string]bool   // the feeds and sitemaps that the crawl has saved
+	outcomes map[Key]*outcome    // by the key as a link. It has all failures, and the other records that may matter
+	failures []*outcome          // in the order of their records
+	origins  map[string]origin   // by the URL that led to an entry
+	seedKeys map[uint32]uint64   // by the seed's number
+	lists    map[string]bool     // the feeds and sitemaps that the crawl has saved
+	shortest map[Key]crawl.Entry // of the ways in the Remains
 	claims   List
 	err      error
 }
@@ -115,6 +131,7 @@ func Merge(ctx context.Context, list List, r *Remains) (Merged, error) {
 		key, _ := raw.glance()
 		m.old[key] = raw
 	}
+	m.findShortest()
 	unlisted := r.Unread + m.readOutcomes()
 	moved, settled, wanted := map[Key]bool{}, map[Key]bool{}, map[Key]bool{}
 	var end List
@@ -124,7 +141,7 @@ func Merge(ctx context.Context, list List, r *Remains) (Merged, error) {
 		}
 	}
 	for _, way := range r.Aside {
-		if key := keyOf(way.URL, false); m.old[key] != nil {
+		if key := keyOf(way.URL, false); m.old[key] != nil && !m.shortensEntry(way) {
 			wanted[key] = true
 		} else if m.isOpen(way) {
 			moveToEnd(m.entry(way))
@@ -132,6 +149,11 @@ func Merge(ctx context.Context, list List, r *Remains) (Merged, error) {
 	}
 	for _, way := range r.Queued {
 		if m.isOpen(way) {
+			moveToEnd(m.entry(way))
+		}
+	}
+	for _, way := range r.BetterWays {
+		if m.outcomes[keyOf(way.URL, false)] != nil && m.isOpen(way) { // Any other is pending, or was excluded.
 			moveToEnd(m.entry(way))
 		}
 	}
@@ -180,7 +202,7 @@ func Merge(ctx context.Context, list List, r *Remains) (Merged, error) {
 			next = next.With(m.rested(e))
 		}
 	}
-	merged := Merged{Claims: m.claims}
+	merged := Merged{Claims: m.claims, IsPartial: r.LacksReadings}
 	merged.List, merged.Overflow = trim(append(next, end...), MaxURLs, MaxBytes, func(e *Entry) bool { return e.SavedAt != 0 || isSpent(e) || m.lists[e.Via] })
 	merged.Overflow.Count += unlisted
 	return merged, m.err
@@ -217,7 +239,7 @@ func (m *merger) waitingFor(e *Entry) *Entry {
 // readOutcomes returns how many failures it had no room for.
 func (m *merger) readOutcomes() (unlisted int64) {
 	matters := map[Key]bool{}
-	for _, ways := range [][]crawl.Entry{m.Queued, m.Aside, m.Skipped} {
+	for _, ways := range [][]crawl.Entry{m.Queued, m.Aside, m.Skipped, m.BetterWays} {
 		for _, way := range ways {
 			matters[keyOf(way.URL, false)] = true
 		}
@@ -250,6 +272,9 @@ func (m *merger) readOutcomes() (unlisted int64) {
 			continue
 		}
 		o := &outcome{way: crawl.Entry{Path: strings.Clone(e.Hops)}, failed: failed, missing: e.IsError() && !e.NeedsRetry(), html: e.IsHTML(), diverted: e.Worth() == index.Diverted}
+		if o.way.Depth = crawl.DepthOf(e.Hops); m.Retry != nil {
+			o.way.Depth += m.Retry.DepthOf(uint32(e.Seed))
+		}
 		if m.outcomes[key] = o; failed {
 			o.refused = o.diverted || e.Status == http.StatusUnauthorized || e.Status == http.StatusForbidden
 			o.doubted = e.Failure == string(crawl.FailInDoubt)
@@ -267,10 +292,14 @@ func (m *merger) readOutcomes() (unlisted int64) {
 	return unlisted
 }
 
-// isOpen reports whether a pending request is a GET that the crawl has no record of. A page that it has only as an embed is still open.
+// isOpen reports whether a pending request is a GET that the crawl has no record of.
+// A page is still open if the crawl has it only as an embed, or only by a longer way.
 func (m *merger) isOpen(way crawl.Entry) bool {
+	if index.NameOf(crawl.Request{URL: way.URL, Details: way.Details}) != way.URL || way.IsPassed() {
+		return false
+	}
 	o := m.outcomes[keyOf(way.URL, false)]
-	return index.NameOf(crawl.Request{URL: way.URL, Details: way.Details}) == way.URL && !way.IsPassed() && (o == nil || !o.failed && !o.answers(way))
+	return o == nil || !o.failed && (!o.answers(way) || m.Depths >= DepthsMatter && o.liesDeeperThan(way, 0))
 }
 
 func (o *outcome) answers(way crawl.Entry) bool { return way.IsEmbed() || !o.html || !o.way.IsEmbed() }
@@ -283,6 +312,9 @@ func (m *merger) hasSaved(e *Entry) bool { return !m.HasLeft && m.hadSaved(e) }
 // hadSaved is hasSaved, as it was before the crawl left the collection.
 func (m *merger) hadSaved(e *Entry) bool {
 	o := m.outcomes[keyOf(e.Url, false)]
+	if o != nil && m.Depths == DepthsAreOpen && o.liesDeeperThan(WayOf(e), m.Lead) {
+		return false
+	}
 	return o != nil && !o.failed && o.answers(WayOf(e)) && (m.TookUp || !WayOf(e).IsEmbed() && (!o.html || e.Seeds == m.Seeds))
 }
 
@@ -326,6 +358,7 @@ func countTry(e *Entry) *Entry {
 // entry returns a new entry for a way, with what the backlog knows of its URL. It returns nil for a seed that is not listed,
 // since every run fetches its seeds.
 func (m *merger) entry(way crawl.Entry) *Entry {
+	way = m.shortestTo(way)
 	isSeed := way.IsSeed()
 	if m.Retry != nil && !m.Retry.WasSeed(crawl.Entry{Seed: way.Seed}) { // A retry's seeds were links or embeds.
 		first := string(crawl.HopLink)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/backlogs"
+	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
@@ -117,7 +118,7 @@ func (k *backlogKeeper) takeTurn(ctx context.Context, lane backlogLane, all []ru
 // update adds at least the first crawl that a backlog lacks, and more until some time. It has failed so often before.
 func (k *backlogKeeper) update(ctx context.Context, due rules.DueBacklog, end time.Time, failures int) error {
 	due.Crawls = due.Crawls[:min(len(due.Crawls), rules.HeadsPerTxn)]
-	change := &rules.BacklogChange{DueBacklog: due, After: due.Backlog, Overflows: map[string]*wire.Warning{}}
+	change := &rules.BacklogChange{DueBacklog: due, After: due.Backlog, Overflows: map[string]*wire.Warning{}, Partial: map[string]bool{}}
 	name, done := k.indexer.tables.begin(due.Collection.Id)
 	defer done()
 	claimsName, claimsDone := k.indexer.tables.begin(due.Collection.Id) // Either list may outlast the other.
@@ -183,6 +184,7 @@ func (k *backlogKeeper) merge(ctx context.Context, change *rules.BacklogChange, 
 			break
 		}
 		after, more, change.Crawls = merged.List, append(more, merged.Claims...), all[:i+1]
+		change.Partial[c.ID] = merged.IsPartial
 		if overflow := merged.Overflow; overflow.Count > 0 {
 			change.Overflows[c.ID] = &wire.Warning{Code: string(crawl.WarnBacklogFull), Count: overflow.Count, Example: overflow.Example[:min(len(overflow.Example), 200)]}
 		}
@@ -259,6 +261,7 @@ func (k *backlogKeeper) add(ctx context.Context, list backlogs.List, c ledger.Cr
 		remains.Aside, remains.Skipped, remains.Settled = append(remains.Aside, remains.Skipped...), nil, nil
 	}
 	remains.Secrets = k.cfg.Ledger.Cipher().Fingerprint(c.Spec)
+	remains.Depths = backlogs.DepthsOf(&c.Spec, catalog.Manifest(c).Coverage())
 	remains.Crawl, remains.Created = c.ID, time.Unix(0, c.Record.Created)
 	remains.HasLeft = c.Kept != nil && !c.Kept.Pruned || c.Label != nil && c.Label.Collection != c.Record.Collection
 	if c.Spec.IsRetry() { // What it leaves is the business of whoever has the first crawl's seeds, which may lie in a list.

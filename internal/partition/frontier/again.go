@@ -27,6 +27,9 @@ const (
 	setAside = putOff | NowASeed // it is a seed that is excluded: see excludedseeds.go
 )
 
+// isToFetch is true of the items whose URLs have yet to be requested.
+func (why Reason) isToFetch() bool { return why == 0 || why == putOff }
+
 // A Fate is what is known of a URL that is done.
 type Fate uint8
 

@@ -10,27 +10,52 @@ import (
 	"github.com/harborlight/fairshare/internal/store"
 )
 
-// A pendingReader lists what a committed frontier has yet to give out.
-type pendingReader struct {
-	*Frontier
-	entries     []crawl.Entry
-	urls, bytes int // for which there is still room
+// Pending is all that a committed frontier has yet to give out.
+type Pending struct {
+	// URLs are pending or put off, and are followed by the links that have not been sieved. Some of those may be known already, or out of scope.
+	URLs []crawl.Entry
+	// Unread is about how many more of those there are.
+	Unread int64
+	// BetterWays lead to URLs that had been admitted by worse ones, and whose pages have not been read for them.
+	BetterWays []crawl.Entry
+	// LacksReadings says that saved pages may lead to more than all these: the scope has widened, or there are too many better ways.
+	LacksReadings bool
 }
 
-// ReadPending returns the URLs that are pending or put off in a committed frontier, followed by the links that it has not sieved.
-// Some of the latter may be known already, or out of scope. It stops at about so many URLs or bytes, and then returns about
-// how many are unread. Like TakeSample it needs no holder and writes nothing. It needs no disk either.
-func ReadPending(ctx context.Context, objects store.Store, checkpoint []byte, changes [][]byte, urls, bytes int) (_ []crawl.Entry, unread int64, _ error) {
+// A pendingReader fills a Pending.
+type pendingReader struct {
+	*Frontier
+	found        Pending
+	urls, better room
+}
+
+// A room is what a list of entries can still take.
+type room struct{ entries, bytes int }
+
+func (r *room) isFull() bool { return r.entries <= 0 || r.bytes <= 0 }
+
+func (r *room) add(list *[]crawl.Entry, e crawl.Entry) bool {
+	if r.isFull() {
+		return false
+	}
+	*list = append(*list, e)
+	r.entries, r.bytes = r.entries-1, r.bytes-len(e.URL)-len(e.Via)-len(e.Details)
+	return true
+}
+
+// ReadPending stops at about so many URLs or bytes, and takes half as many better ways.
+// Like TakeSample it needs no holder and writes nothing. It needs no disk either.
+func ReadPending(ctx context.Context, objects store.Store, checkpoint []byte, changes [][]byte, urls, bytes int) (Pending, error) {
 	pool, err := poolWithCache(nil, 0, func() {})
 	if err != nil {
-		return nil, 0, err
+		return Pending{}, err
 	}
 	defer pool.Close()
 	f, _, err := decode(ctx, Config{Pool: pool, Store: objects}, checkpoint, changes)
 	if err != nil {
-		return nil, 0, err
+		return Pending{}, err
 	}
-	r := &pendingReader{Frontier: f, urls: urls, bytes: bytes}
+	r := &pendingReader{Frontier: f, urls: room{urls, bytes}, better: room{urls / 2, bytes / 2}}
 	_, err = f.newJob(ctx, false).do(func(j *job) (time.Duration, error) {
 		for _, run := range f.trees[queueTree] {
 			if err := r.readTables(j, run.tables, run.floor); err != nil {
@@ -38,23 +63,28 @@ func ReadPending(ctx context.Context, objects store.Store, checkpoint []byte, ch
 			}
 		}
 		for _, u := range f.young.urls {
-			if u.item != nil && (u.item.Again == 0 || u.item.Again == putOff) {
-				r.add(u.item.Entry)
+			if u.item != nil {
+				r.add(u.item.Entry, u.item.Again)
 			}
 		}
 		return 0, r.readUnsieved(j)
 	})
-	if unread = f.filed.links; r.isFull() {
-		unread += max(0, f.pending+f.ranks.putOff+int64(f.backlog.links)-int64(len(r.entries)))
+	if r.found.Unread = f.filed.links; r.isFull() {
+		r.found.Unread += max(0, f.pending+f.ranks.putOff+int64(f.backlog.links)-int64(len(r.found.URLs)))
 	}
-	return r.entries, unread, err
+	return r.found, err
 }
 
-func (r *pendingReader) isFull() bool { return len(r.entries) >= r.urls || r.bytes <= 0 }
+func (r *pendingReader) isFull() bool { return r.urls.isFull() }
 
-func (r *pendingReader) add(e crawl.Entry) {
-	if !r.isFull() {
-		r.entries, r.bytes = append(r.entries, e), r.bytes-len(e.URL)-len(e.Via)-len(e.Details)
+// add takes an item of any kind. One that it does not list counts as a lacking reading, so that no new reason can be lost unnoticed.
+func (r *pendingReader) add(e crawl.Entry, why Reason) {
+	switch {
+	case why.isToFetch():
+		r.urls.add(&r.found.URLs, e)
+	case why == setAside: // A user has excluded it.
+	case why&WiderScope != 0 || !r.better.add(&r.found.BetterWays, e):
+		r.found.LacksReadings = true
 	}
 }
 
@@ -81,7 +111,7 @@ func (r *pendingReader) readTables(j *job, tables []table, floor key) (err error
 				return err
 			}
 			for _, item := range items {
-				r.add(item.Entry)
+				r.add(item.Entry, item.Again)
 			}
 		}
 	}
@@ -125,8 +155,13 @@ func (r *pendingReader) readUnsieved(j *job) error {
 			break
 		}
 		err := r.visit(j, b, func(l link) {
-			if l.kind == toFollow || l.kind == foundAgain || l.kind == requeued+linkKind(putOff) {
-				r.add(l.entry())
+			switch {
+			case l.kind == toFollow, l.kind == foundAgain:
+				r.add(l.entry(), 0)
+			case l.kind == toReadAgain:
+				r.add(l.entry(), WiderScope)
+			case l.kind.isRequeued():
+				r.add(l.entry(), Reason(l.kind-requeued))
 			}
 		})
 		if err != nil {

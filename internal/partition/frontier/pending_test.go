@@ -48,7 +48,8 @@ func TestReadPendingReturnsEveryURLThatIsNotDone(t *testing.T) {
 			add(pages, pages+50) // A large frontier has not sieved these.
 			h.commit()
 
-			entries, unread, err := ReadPending(t.Context(), h.cfg.Store, h.log[0], h.log[1:], 2*pages, 1<<30)
+			pending, err := ReadPending(t.Context(), h.cfg.Store, h.log[0], h.log[1:], 2*pages, 1<<30)
+			entries, unread := pending.URLs, pending.Unread
 			got := map[string]bool{}
 			for _, e := range entries {
 				if got[e.URL] = true; e.Via != "https://home.example/" || e.Depth != 1 {
@@ -58,7 +59,8 @@ func TestReadPendingReturnsEveryURLThatIsNotDone(t *testing.T) {
 			if err != nil || unread != 0 || !maps.Equal(got, want) || len(want) == pages+50 || h.spilled != (pages > 300) {
 				t.Fatalf("it has read %d of %d URLs, and says that %d are unread: %v", len(got), len(want), unread, err)
 			}
-			entries, unread, err = ReadPending(t.Context(), h.cfg.Store, h.log[0], h.log[1:], 100, 1<<30)
+			pending, err = ReadPending(t.Context(), h.cfg.Store, h.log[0], h.log[1:], 100, 1<<30)
+			entries, unread = pending.URLs, pending.Unread
 			if summary := fmt.Sprint(len(entries), " read, ", unread, " unread"); err != nil || len(entries) != 100 || unread < int64(len(want)-100) || unread > int64(len(want)) {
 				t.Errorf("with room for 100 of %d URLs: %s, %v", len(want), summary, err)
 			}

@@ -3,6 +3,7 @@ package frontier
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -102,6 +103,7 @@ func (f *Frontier) sampleFlushed(j *job, s *Sample) (err error) {
 			return err
 		}
 	}
+	items = slices.DeleteFunc(items, func(item Item) bool { return !item.Again.isToFetch() })
 	items, err = f.newHostRecords(j).stillPending(items)
 	for _, item := range items {
 		if item.host != putOffQueue {
@@ -121,8 +123,8 @@ func appendBlockItems(items []Item, c *cursor, block int) (_ []Item, err error) 
 	for err = c.enter(block); err == nil; err = c.decode() {
 		d := decoder{rest: c.value}
 		entry, reason := d.entry(&crawl.Entry{})
-		item := Item{Entry: entry, host: c.key.hi, lane: c.key.lane(), number: c.key.number()}
-		if (reason == 0 || Reason(reason) == putOff) && !c.key.less(c.floor) {
+		item := Item{Entry: entry, Again: Reason(reason), host: c.key.hi, lane: c.key.lane(), number: c.key.number()}
+		if !c.key.less(c.floor) {
 			items = append(items, item)
 		}
 		if err = c.check(&d); err != nil || len(c.rest) == 0 {

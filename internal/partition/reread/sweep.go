@@ -58,6 +58,14 @@ func openSweep(rules crawl.ScopeRules, position *wire.Position, log []*wire.LogE
 	return s
 }
 
+// LeavesSweep reports whether an ended crawl's scope has widened to some rules, and not all its saved pages have been listed since.
+// The rules may have changed while the crawl had no holder.
+func LeavesSweep(rules crawl.ScopeRules, position *wire.Position, log []*wire.LogEntry) bool {
+	q := &Queue{sweep: openSweep(rules, position, log)}
+	q.SetRules(rules, false)
+	return !q.sweep.idle()
+}
+
 func depthLimit(rules crawl.ScopeRules) int64 {
 	if rules.MaxDepth == nil {
 		return noDepthLimit
