@@ -274,6 +274,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 371 | [Less for the gate to do at each host of a national crawl](371-less-for-the-gate.md) |
 | 372 | [Why a national crawl fetched only one page of each host](372-one-page-of-each-host.md) |
 | 388 | [The last check of format 14](388-the-last-check-of-format-14.md) |
+| 420 | [Nothing is erased because another capture resembles it](420-nothing-is-erased-for-a-likeness.md) |
 | 275 | [A backlog keeps claims](275-a-backlog-keeps-claims.md) |
 | 293 | [A record of the links and embeds that scripts add](293-what-else-scripts-add.md) |
 | 342 | [A backlog names the crawls that were moved in](342-a-backlog-names-its-arrivals.md) |
