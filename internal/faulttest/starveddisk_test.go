@@ -14,15 +14,7 @@ import (
 
 const storeDisks = 12
 
-// diskOf keeps an object's last alias off the disk of its own name. By chance, one object in 20,000 has all names
-// on the starved disk and must wait for it, and about one run in 100 would have such an object.
-func diskOf(name string) int {
-	hash := int(sha256.Sum256([]byte(name))[0])
-	if own := store.ObjectAt(name); strings.HasPrefix(name, own+"!3") {
-		return (diskOf(own) + 1 + hash%(storeDisks-1)) % storeDisks
-	}
-	return hash % storeDisks
-}
+func diskOf(name string) int { return int(sha256.Sum256([]byte(name))[0]) % storeDisks }
 
 // bucket is the store without faults. Behind gateways it may have aliases, so it is read through the real client.
 func (c *cluster) bucket() store.Store {

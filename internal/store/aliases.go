@@ -1,7 +1,7 @@
 package store
 
 // An object's name decides which of a bucket's disks hold it, so a request that is repeated under the same name waits for the same disk.
-// The objects that crawls wait for therefore have aliases: data/7/a may lie under data/7/a!1, data/7/a!2 or data/7/a!3.
+// The objects that crawls wait for therefore have aliases: data/7/a may lie under data/7/a!1, data/7/a!2 and so on.
 // Only this package knows of them. Callers name an object as ever, and a listing shows it once, under that name.
 //
 // The invariant is that a read which begins after a Put has succeeded finds the object, until it is deleted. Either the Put stores
@@ -26,9 +26,12 @@ import (
 )
 
 const (
-	// With one disk of 12 starved, all of an object's names lie on it for one object in 20,000.
+	// namesPerObject is for the few objects that are stored under all their names.
+	// With one disk of 12 starved, all of such an object's names lie on it for one in 20,000.
 	namesPerObject = 4
-	aliasMark      = "!" // sorts before all else in a name, so that a listing has an object's names together
+	// hedgedNames is for the many that need only one. That happens to one in 400 million of those.
+	hedgedNames = 8
+	aliasMark   = "!" // sorts before all else in a name, so that a listing has an object's names together
 	// listedObjects is of how many objects a process remembers that a listing has shown their aliases.
 	listedObjects = 1 << 15
 )
@@ -82,7 +85,11 @@ func namesOf(name string) []string {
 	} else if isExtent(name) {
 		suffix = warcSuffix
 	}
-	for i := 1; i < namesPerObject; i++ {
+	count := namesPerObject
+	if kindOf(name) == hedged {
+		count = hedgedNames
+	}
+	for i := 1; i < count; i++ {
 		names = append(names, fmt.Sprint(name, aliasMark, i, suffix))
 	}
 	return names

@@ -103,6 +103,26 @@ func TestAnObjectWhoseDiskStarvesIsStoredReadListedOnceAndErased(t *testing.T) {
 	}
 }
 
+func TestAnUploadGetsPastManyStarvedNames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bucket, ctx := storetest.New(), t.Context()
+		s, starved := boundTo(t, bucket), []string{aPack}
+		for i := range 100 { // They show that the store is well.
+			put(t, s, fmt.Sprint("data/00000001/", i), nil)
+		}
+		for i := 1; i < 7; i++ {
+			starved = append(starved, fmt.Sprint(aPack, "!", i))
+		}
+		starve(bucket, false, starved...)
+		began := time.Now()
+		if err := store.Write(ctx, s, aPack, []byte("x")); err != nil || time.Since(began) > 2*time.Second {
+			t.Errorf("it took %v, and gave %v", time.Since(began), err)
+		}
+		bucket.SetHook(nil)
+		promptly(t, "reading it", reading(ctx, boundTo(t, bucket), aPack, "x"))
+	})
+}
+
 func TestAnAliasThatADeletionMissesGoesAfterTheNextListing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		bucket := storetest.New()
@@ -149,7 +169,7 @@ func TestListedExtentsGoWithOneDeletionEachAndLeaveNoAlias(t *testing.T) {
 		if left := keysOf(bucket, folder); err != nil || !slices.Equal(left, []string{extent(4), extent(4) + "!3.warc.gz"}) {
 			t.Errorf("%q are left: %v", left, err)
 		}
-		if n := deletions.Load(); n != 8+1+2*4 {
+		if n := deletions.Load(); n != 8+1+2*8 { // Two have aliases left, and go under all their names.
 			t.Errorf("it took %d deletions", n)
 		}
 	})

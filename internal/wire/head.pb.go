@@ -217,6 +217,7 @@ type Head struct {
 	PartTokens      []int64                `protobuf:"varint,272,rep,packed,name=part_tokens,json=partTokens,proto3" json:"part_tokens,omitempty"`        // in a root, once the crawl has ended and its parts' heads are gone: their last, in order
 	Formers         []*FormerHolder        `protobuf:"bytes,273,rep,name=formers,proto3" json:"formers,omitempty"`                                        // of a part, oldest first: those whose records the root may have yet to adopt
 	Periods         []*Period              `protobuf:"bytes,358,rep,name=periods,proto3" json:"periods,omitempty"`                                        // oldest first. A part has none, and nor has a crawl that last committed before format 14
+	Abandoned       int32                  `protobuf:"varint,400,opt,name=abandoned,proto3" json:"abandoned,omitempty"`                                   // how many holders since its last commit have left it because they seemed to be cut from the store
 	// Only format 6 wrote this. Each bootstrap drops it.
 	Witnessed     *Head `protobuf:"bytes,40,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -398,6 +399,13 @@ func (x *Head) GetPeriods() []*Period {
 		return x.Periods
 	}
 	return nil
+}
+
+func (x *Head) GetAbandoned() int32 {
+	if x != nil {
+		return x.Abandoned
+	}
+	return 0
 }
 
 func (x *Head) GetWitnessed() *Head {
@@ -4684,7 +4692,7 @@ const file_head_proto_rawDesc = "" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\x03R\x06length\x12\x10\n" +
-	"\x03crc\x18\x04 \x01(\aR\x03crc\"\x9d\x06\n" +
+	"\x03crc\x18\x04 \x01(\aR\x03crc\"\xbc\x06\n" +
 	"\x04Head\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x14\n" +
@@ -4709,7 +4717,8 @@ const file_head_proto_rawDesc = "" +
 	"\vpart_tokens\x18\x90\x02 \x03(\x03R\n" +
 	"partTokens\x122\n" +
 	"\aformers\x18\x91\x02 \x03(\v2\x17.fairshare.FormerHolderR\aformers\x12,\n" +
-	"\aperiods\x18\xe6\x02 \x03(\v2\x11.fairshare.PeriodR\aperiods\x12-\n" +
+	"\aperiods\x18\xe6\x02 \x03(\v2\x11.fairshare.PeriodR\aperiods\x12\x1d\n" +
+	"\tabandoned\x18\x90\x03 \x01(\x05R\tabandoned\x12-\n" +
 	"\twitnessed\x18( \x01(\v2\x0f.fairshare.HeadR\twitnessed\"g\n" +
 	"\x06Period\x12\x14\n" +
 	"\x05month\x18\x01 \x01(\tR\x05month\x12\x1e\n" +

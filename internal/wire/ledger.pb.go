@@ -1429,6 +1429,7 @@ type Commit struct {
 	CatchesUp    bool        `protobuf:"varint,10,opt,name=catches_up,json=catchesUp,proto3" json:"catches_up,omitempty"` // an earlier epoch has accepted the position, so the head may be any number of commits behind
 	Slow         bool        `protobuf:"varint,25,opt,name=slow,proto3" json:"slow,omitempty"`                            // as in Head
 	Conclusion   *Conclusion `protobuf:"bytes,26,opt,name=conclusion,proto3" json:"conclusion,omitempty"`                 // with FINISH
+	Abandons     bool        `protobuf:"varint,400,opt,name=abandons,proto3" json:"abandons,omitempty"`                   // with RELEASE: see Head.abandoned
 	Split        bool        `protobuf:"varint,260,opt,name=split,proto3" json:"split,omitempty"`                         // with RELEASE: half of its buckets should go to a new part. The ledger may decline
 	// Of a part:
 	LimitVersion  int64 `protobuf:"varint,270,opt,name=limit_version,json=limitVersion,proto3" json:"limit_version,omitempty"` // under which its pages were granted. It may save none unless that is the assignment's
@@ -1556,6 +1557,13 @@ func (x *Commit) GetConclusion() *Conclusion {
 		return x.Conclusion
 	}
 	return nil
+}
+
+func (x *Commit) GetAbandons() bool {
+	if x != nil {
+		return x.Abandons
+	}
+	return false
 }
 
 func (x *Commit) GetSplit() bool {
@@ -2005,7 +2013,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05lease\x18\x03 \x01(\tR\x05lease\"R\n" +
 	"\rCommitRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12+\n" +
-	"\acommits\x18\x02 \x03(\v2\x11.fairshare.CommitR\acommits\"\x86\x04\n" +
+	"\acommits\x18\x02 \x03(\v2\x11.fairshare.CommitR\acommits\"\xa3\x04\n" +
 	"\x06Commit\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x03R\x05token\x12/\n" +
@@ -2025,7 +2033,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04slow\x18\x19 \x01(\bR\x04slow\x125\n" +
 	"\n" +
 	"conclusion\x18\x1a \x01(\v2\x15.fairshare.ConclusionR\n" +
-	"conclusion\x12\x15\n" +
+	"conclusion\x12\x1b\n" +
+	"\babandons\x18\x90\x03 \x01(\bR\babandons\x12\x15\n" +
 	"\x05split\x18\x84\x02 \x01(\bR\x05split\x12$\n" +
 	"\rlimit_version\x18\x8e\x02 \x01(\x03R\flimitVersion\x12\"\n" +
 	"\fsealed_bytes\x18\x8f\x02 \x01(\x03R\vsealedBytes\"@\n" +

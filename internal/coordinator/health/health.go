@@ -4,13 +4,14 @@
 // failing it. The rule is that a worker is blamed once it has failed for long enough while
 // the others were well. In an outage nobody is blamed, since moving partitions would throw
 // away what they have fetched and mend nothing. Nor does the time of an outage count
-// afterwards, since some worker has to be the last to recover.
+// afterwards, since some worker has to be the last to recover. The others are most workers, or
+// else any one, if the failure is plainly the worker's own.
 //
 // A worker that is blamed for the leader is dismissed, which ends its lease. One that is
 // blamed for anything else is barred: it loses its partitions and loans until it is well.
 //
 // A bar throws work away, and so takes ten seconds. A worker is told much sooner that it seems to be cut
-// from the store, and then gives up only what it has yet to load. That leaves no state, and so cannot flap.
+// from the store, and then gives up only what has saved nothing there, if its own probe fails too.
 //
 // The package does no I/O, and takes the time as an argument.
 package health
@@ -53,7 +54,8 @@ type Board struct {
 	sites   []answer           // the workers' latest, as of the last judgement
 	failed  []string           // likewise, their failed hosts
 
-	storeWorked time.Time // when the last probe began that the store answered promptly
+	storeAnswered time.Time // when the last probe began that the store answered
+	storeWorked   time.Time // likewise, if that was prompt and most workers were served too
 }
 
 type worker struct {
@@ -170,6 +172,7 @@ func (b *Board) StoreFailed(now time.Time) {
 func (b *Board) StoreWorked(began, now time.Time) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.storeAnswered = began
 	served := 0
 	for _, w := range b.workers {
 		if w.reported && w.store < timing.RenewEvery {
@@ -195,10 +198,11 @@ func (b *Board) Judge(now time.Time) (verdicts []Verdict) {
 	defer b.mu.Unlock()
 	mostInTouch, mostCanWork := b.mostAreWell(now, (*worker).outOfTouch), b.mostAreWell(now, (*worker).cannotWork)
 	storePatience, webWorkedAt := b.storePatience(now), b.gatherSites(now)
-	inVain := b.webWasTriedInVain()
+	inVain, anyCanWork := b.webWasTriedInVain(), b.anyCanWork(now)
 	for _, w := range b.workers {
 		// An answer that another worker got well after this one's failures began counts for more than a majority.
-		othersCanWork := mostCanWork && !(inVain && w.web > 0) || w.web > 0 && webWorkedAt.Sub(w.heard.Add(-w.web)) > timing.WellBelow
+		webWorks := w.web > 0 && webWorkedAt.Sub(w.heard.Add(-w.web)) > timing.WellBelow
+		othersCanWork := mostCanWork && !(inVain && w.web > 0) || webWorks || anyCanWork && b.failsByItself(w)
 		if !othersCanWork {
 			w.excusedFromBar = now
 		}
@@ -215,6 +219,23 @@ func (b *Board) Judge(now time.Time) (verdicts []Verdict) {
 		}
 	}
 	return verdicts
+}
+
+// anyCanWork reports whether some worker could take others' partitions.
+func (b *Board) anyCanWork(now time.Time) bool {
+	for _, w := range b.workers {
+		if w.reported && !w.record.Lease.Draining && max(w.cannotWork(now), w.outOfTouch(now)) < timing.WellBelow {
+			return true
+		}
+	}
+	return false
+}
+
+// failsByItself reports whether a worker's trouble is its own, however many others have the same.
+// A swamped store keeps most workers waiting too, but it takes their connections, and serves each in the end.
+func (b *Board) failsByItself(w *worker) bool {
+	storeWorks := b.storeAnswered.After(w.heard.Add(-w.store))
+	return w.disk > 0 || storeWorks && (w.unconnected && w.store > 0 || w.store >= longestBarAfter)
 }
 
 // webWasTriedInVain reports whether most workers have failed at some site, and no site is known to have answered any.

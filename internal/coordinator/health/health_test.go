@@ -32,7 +32,9 @@ func cutOff(from, to time.Duration) life {
 }
 
 // verdictsOn runs a board for two minutes.
-func verdictsOn(lives ...life) (verdicts []string) {
+func verdictsOn(lives ...life) []string { return verdictsWhile(true, lives...) }
+
+func verdictsWhile(leaderReachesStore bool, lives ...life) (verdicts []string) {
 	var board Board
 	start, records := time.Unix(1e9, 0), map[string]*wire.LeaseRecord{}
 	for i := range lives {
@@ -46,6 +48,11 @@ func verdictsOn(lives ...life) (verdicts []string) {
 				usage.Lease = fmt.Sprint("w", i)
 				board.Hear(start.Add(t), usage)
 			}
+		}
+		if leaderReachesStore {
+			board.StoreWorked(start.Add(t), start.Add(t))
+		} else {
+			board.StoreFailed(start.Add(t))
 		}
 		for _, v := range board.Judge(start.Add(t)) {
 			verdicts = append(verdicts, fmt.Sprint(v.Lease.Id, " ", [...]string{"barred", "readmitted", "dismissed"}[v.Action], " at ", t))
@@ -147,5 +154,33 @@ func TestAStarvedWorkerIsDismissedLater(t *testing.T) {
 	}
 	if want := map[string]time.Duration{"silent": 5 * time.Second, "starved": 11 * time.Second}; !maps.Equal(dismissed, want) {
 		t.Errorf("dismissed: %v, want %v", dismissed, want)
+	}
+}
+
+func TestMostWorkersAreBarredIfTheirTroubleIsTheirOwn(t *testing.T) {
+	waits := func(t time.Duration) *wire.Usage { return &wire.Usage{StoreFailingMs: t.Milliseconds()} }
+	cut := func(t time.Duration) *wire.Usage {
+		return &wire.Usage{StoreFailingMs: t.Milliseconds(), StoreUnconnected: true}
+	}
+	fullDisk := func(t time.Duration) *wire.Usage { return &wire.Usage{DiskFailingMs: t.Milliseconds()} }
+	for name, c := range map[string]struct {
+		lives []life
+		at    string
+	}{
+		"they cannot connect":   {[]life{cut, cut, idle}, "10s"},
+		"their disks are full":  {[]life{fullDisk, fullDisk, idle}, "10s"},
+		"they are never served": {[]life{waits, waits, idle}, "1m9s"},
+		"no worker is well":     {[]life{cut, cut, fullDisk}, ""},
+	} {
+		var want []string
+		if c.at != "" {
+			want = []string{"w0 barred at " + c.at, "w1 barred at " + c.at}
+		}
+		if got := verdictsOn(c.lives...); !slices.Equal(got, want) {
+			t.Errorf("%s: %q, want %q", name, got, want)
+		}
+		if got := verdictsWhile(false, c.lives...); got != nil {
+			t.Errorf("%s, in an outage: %q", name, got)
+		}
 	}
 }

@@ -72,6 +72,7 @@ func (s *Workers) commit(t *Tx, lease *leaseState, commit *wire.Commit) *wire.Co
 			return &wire.CommitResult{Rejected: true, Why: why, TooOld: commit.Generation < s.storage.generations.GetFloor()}
 		}
 		head.Position, head.Slow, head.Periods = commit.Position, commit.Slow, s.usage.periodsAtCommit(t, c)
+		head.Abandoned = 0
 		if t.env.Now.Sub(time.Unix(0, head.Losses.GetSince())) > lossMemory {
 			head.Losses = nil
 		}
@@ -129,6 +130,9 @@ func (s *Workers) whyRejected(t *Tx, c *crawlState, commit *wire.Commit) string 
 // is finished or paused counts only if no user has changed the crawl meanwhile.
 func (s *Workers) endHolding(t *Tx, c *crawlState, head *wire.Head, holder *leaseState, commit *wire.Commit) {
 	head.Holder = ""
+	if commit.Abandons {
+		head.Abandoned++
+	}
 	endTrial(head, t.env.Now)
 	switch {
 	case c.record.Cancelling && !c.state().Ended() && !c.isPart():

@@ -24,6 +24,8 @@ type Crawls struct {
 	halted map[string]*crawlState // those of them that are not running
 	news   News
 
+	runningParts map[string]int // of running crawls: by tenant, and all under ""
+
 	// What it needs.
 	backup      *Backup
 	footprints  *footprints
@@ -48,6 +50,7 @@ func (s *Crawls) init(all *State) {
 		parts:  map[string]*crawlState{},
 		lists:  sortedSets[listKey]{},
 		logged: map[string]*crawlState{}, halted: map[string]*crawlState{},
+		runningParts: map[string]int{},
 
 		backup: all.Backup, footprints: all.footprints, keys: all.keys, requests: all.Requests, accounts: all.Accounts,
 		catalog: all.Catalog, checks: all.Checks, collections: all.Collections, queue: all.Queue, schedules: all.Schedules,
@@ -113,7 +116,9 @@ func (s *Crawls) setRecord(c *crawlState, record *wire.CrawlRecord, spec crawl.S
 	}
 	s.footprints.countCrawl(c, -1)
 	s.storage.countArchive(c, -1)
+	s.countParts(c, -len(c.parts))
 	c.record, c.spec = record, spec
+	s.countParts(c, len(c.parts))
 	s.storage.countArchive(c, +1)
 	s.footprints.countCrawl(c, +1)
 	if c.record != nil {
@@ -369,6 +374,7 @@ type crawlState struct {
 	recovery    *Recovery // from the loss of its holder until its next saved page
 	frozenUntil time.Time // see FrozenUntil
 	seized      time.Time // see Seized
+	orphaned    int64     // the count of pulses when it last became an orphan
 	loss        *Loss     // of the holder that its head still names
 }
 
@@ -400,6 +406,7 @@ func copyHead(h *wire.Head) *wire.Head {
 		SealedBytes: h.SealedBytes, SealedSpans: h.SealedSpans, SettledSequence: h.SettledSequence, Losses: h.Losses, Gaps: h.Gaps, Slow: h.Slow,
 		Standby: h.Standby, Copies: h.Copies, HeldSince: h.HeldSince, Unconcluded: h.Unconcluded, Counters: h.Counters,
 		BacklogMark: h.BacklogMark, Divided: h.Divided, Buckets: h.Buckets, PartTokens: h.PartTokens, Formers: h.Formers, Periods: h.Periods,
+		Abandoned: h.Abandoned,
 	}
 	head.ProtoReflect().SetUnknown(h.ProtoReflect().GetUnknown()) // in case a newer release has not raised wire.Format
 	return head

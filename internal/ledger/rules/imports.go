@@ -54,7 +54,7 @@ func (a *Admission) enterList(s Submission, record *wire.CrawlRecord, head *wire
 	} else if a.crawls.listImports(s.Tenant)+len(acc.lists) >= crawl.MaxListImports {
 		return fmt.Errorf("%w: the tenant has %d imports of lists that have not ended", ErrRefused, crawl.MaxListImports)
 	}
-	err := a.enter(s.ID, record, head)
+	err := a.enter(s.ID, record, head, 1)
 	if err == nil {
 		acc.lists = append(acc.lists, s.Spec)
 	}
@@ -106,7 +106,7 @@ func (a *Admission) CompleteUpload(id, request string, file *wire.ImportFile) (s
 	head.Position = &wire.Position{Import: &wire.Import{Files: 1, Taken: 1, Open: []*wire.ImportFile{file}, Bytes: file.Size, StoredBytes: file.Size}}
 	if a.moved[id] = true; c.state() == crawl.Suspended {
 		a.crawls.putCrawl(a.t, id, record, head)
-	} else if err := a.enter(id, record, head); err != nil {
+	} else if err := a.enter(id, record, head, 1); err != nil {
 		return "", err
 	}
 	a.requests.noteRequest(a.t, request, record.Tenant, id)

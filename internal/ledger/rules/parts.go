@@ -34,7 +34,7 @@ func mayBeDivided(spec *crawl.Spec) bool {
 func (a *Admission) enterInParts(s Submission, record *wire.CrawlRecord, root *wire.Head) error {
 	parts, token := a.partsFor(s), root.Token
 	root.Divided = parts > 0
-	if err := a.enter(s.ID, record, root); err != nil {
+	if err := a.enter(s.ID, record, root, 1+parts); err != nil {
 		return err
 	}
 	var secret []byte
@@ -55,6 +55,7 @@ func (a *Admission) partsFor(s Submission) int {
 	parts := a.config.Parts
 	if list := a.seedLists.listed(s.SeedList); parts == 0 && list.GetDomains() > wholeDomains && s.Spec.Limits.MaxSlots == nil {
 		parts = max(leastParts, a.workers.count()/workersPerPart, int(list.Seeds/seedsPerPart))
+		parts = max(leastParts, min(parts, a.queue.mostPlaces()/2)) // or it might never fit
 	}
 	if slots := s.Spec.Limits.MaxSlots; !mayBeDivided(&s.Spec) || slots != nil && *slots == 1 {
 		return 0
@@ -103,6 +104,7 @@ func (s *Crawls) partitionEntry(id string) *crawlState {
 		root := s.crawlEntry(wire.PartitionID(id).Crawl())
 		s.parts[id] = &crawlState{id: id, settings: root.settings, root: root}
 		root.parts = append(root.parts, s.parts[id])
+		s.countParts(root, +1)
 		slices.SortFunc(root.parts, func(a, b *crawlState) int { return wire.PartitionID(a.id).Number() - wire.PartitionID(b.id).Number() })
 	}
 	return s.parts[id]
@@ -111,6 +113,7 @@ func (s *Crawls) partitionEntry(id string) *crawlState {
 // forgetPart drops the entry of a part whose head has been deleted.
 func (s *Crawls) forgetPart(part *crawlState) {
 	delete(s.parts, part.id)
+	s.countParts(part.root, -1)
 	part.root.parts = slices.DeleteFunc(part.root.parts, func(other *crawlState) bool { return other == part })
 }
 

@@ -107,12 +107,7 @@ func (s *Workers) choose(t *Tx, head *wire.Head, eligible func(*leaseState) bool
 
 // hasRoom reports whether a worker may take another partition. To stand in for lost workers it takes more than it adds to
 // max_running, but not whatever comes: the first to join after a restart would get every crawl, and die or starve them.
-func (s *Workers) hasRoom(t *Tx, l *leaseState) bool {
-	held := s.heldBy(t, l)
-	hasMemory := held < mostHeldBy(l.Lease)
-	hasSlots := s.config.MaxRunning > 0 || held < 2*int(l.Lease.Slots)*crawlsPerSlot // An operator may want more crawls to a slot.
-	return hasMemory && hasSlots
-}
+func (s *Workers) hasRoom(t *Tx, l *leaseState) bool { return s.heldBy(t, l) < s.mostHeldBy(l.Lease) }
 
 func (s *Workers) heldBy(t *Tx, l *leaseState) int {
 	held := t.placed[l].partitions
@@ -122,12 +117,16 @@ func (s *Workers) heldBy(t *Tx, l *leaseState) int {
 	return held
 }
 
-// mostHeldBy is how many partitions a worker's memory allows.
-func mostHeldBy(l *wire.Lease) int {
-	if l.MaxCrawls == 0 {
-		return math.MaxInt32
+// mostHeldBy is how many partitions a worker's memory and slots allow.
+func (s *Workers) mostHeldBy(l *wire.Lease) int {
+	most := math.MaxInt32
+	if l.MaxCrawls > 0 {
+		most = int(l.MaxCrawls) * 3 / 2
 	}
-	return int(l.MaxCrawls) * 3 / 2
+	if s.config.MaxRunning == 0 { // An operator may want more crawls to a slot.
+		most = min(most, 2*int(l.Slots)*crawlsPerSlot)
+	}
+	return most
 }
 
 func (s *Workers) notePlaced(t *Tx, l *leaseState, giant bool, n int) {

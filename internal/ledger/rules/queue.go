@@ -85,7 +85,7 @@ func (s *Queue) tenantRoom(tenant string) int {
 
 // Next returns the ids of the queued crawls whose turn it is.
 func (s *Queue) Next() (ids []string) {
-	room, hidden := s.maxRunning()-s.crawls.count("", crawl.Running), s.crawls.hiddenStops()
+	room, hidden := s.room(), s.crawls.hiddenStops()
 	keys := s.firstQueued(min(room-hidden[""], AdmissionBatch), math.MaxInt32, hidden)
 	if room <= 0 {
 		keys = s.firstQueued(AdmissionBatch, SafeRunning, hidden)
@@ -99,12 +99,12 @@ func (s *Queue) Next() (ids []string) {
 	return ids
 }
 
-// firstQueued returns the first n queue keys of crawls that their tenants have room for, if none may run more than most.
+// firstQueued returns the first n queue keys of crawls that their tenants have room for, if none may have more than most places.
 func (s *Queue) firstQueued(n, most int, hidden map[string]int) (keys []string) {
 	for tenant, queue := range s.queues {
 		if tenant != "" {
-			room := min(s.tenantRoom(tenant), most-s.crawls.count(tenant, crawl.Running)) - hidden[tenant]
-			keys = append(keys, queue[:max(0, min(len(queue), n, room))]...)
+			room := min(s.tenantRoom(tenant), most-s.crawls.places(tenant)) - hidden[tenant]
+			keys = append(keys, s.whileFitting(queue[:max(0, min(len(queue), n, room))])...)
 		}
 	}
 	slices.Sort(keys)
@@ -112,17 +112,21 @@ func (s *Queue) firstQueued(n, most int, hidden map[string]int) (keys []string) 
 }
 
 // placesToTake is for a full cluster, in which one tenant's idle crawls could otherwise keep all others out
-// for good. It returns the runs and the newest crawls of the tenant that runs most, down to SafeRunning. They may be
-// sent back to the queue, for crawls of tenants that run fewer than that.
+// for good. It returns the runs and the newest crawls of the tenant that has most places, down to SafeRunning. They may be
+// sent back to the queue, for crawls of tenants that have fewer than that.
 func (s *Queue) placesToTake() []string {
 	var running []string
+	most := 0
 	for tenant := range s.accounts.tenants {
-		if ids := s.crawls.lists[listKey{tenant, crawl.Running}]; len(ids) > len(running) {
-			running = ids
+		if places := s.crawls.places(tenant); places > most {
+			running, most = s.crawls.lists[listKey{tenant, crawl.Running}], places
 		}
 	}
 	running, _ = s.runsLast(running)
-	return running[min(len(running), SafeRunning):]
+	for kept := 0; kept < SafeRunning && len(running) > 0; running = running[1:] {
+		kept += s.crawls.byID[running[0]].size()
+	}
+	return running
 }
 
 // RoomChanged returns a channel that is closed when a queued crawl may have got room to run.
@@ -133,5 +137,5 @@ func (s *Queue) crawlInQueue(key string) *crawlState { return s.crawls.byID[key[
 // HasRoomFor reports whether a tenant's next crawl would start at once, as far as the counts go.
 func (s *Queue) HasRoomFor(tenant string) bool {
 	hidden := s.crawls.hiddenStops()
-	return len(s.queues[""]) == 0 && s.maxRunning() > s.crawls.count("", crawl.Running)+hidden[""] && s.tenantRoom(tenant) > hidden[tenant]
+	return len(s.queues[""]) == 0 && s.room() > hidden[""] && s.tenantRoom(tenant) > hidden[tenant]
 }

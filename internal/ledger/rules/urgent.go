@@ -72,7 +72,7 @@ func (s *Queue) firstBehindRuns(hidden map[string]int) (keys []string) {
 			limit = most / 2
 		}
 		if min(s.tenantRoom(tenant), limit-s.crawls.count(tenant, crawl.Running)) > hidden[tenant] {
-			keys = append(keys, queue[0])
+			keys = append(keys, s.whileFitting(queue[:1])...)
 		}
 	}
 	slices.Sort(keys)
@@ -95,7 +95,7 @@ func (a *Admission) sendBack(id string) {
 	c := a.crawls.crawl(a.t, id)
 	acc := a.account(c.record.Tenant)
 	if c.state() == crawl.Running {
-		a.room++
+		a.freePlaces(c.size())
 		acc.room++
 	} else {
 		acc.queued--

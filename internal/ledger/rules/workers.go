@@ -33,7 +33,7 @@ type Workers struct {
 	newest   []*leaseState // the newest lease of each worker's name, by name
 	slots    int           // of the workers' usable leases
 	room     int           // for crawls, on those
-	mostHeld int           // crawls that the memory of those allows
+	mostHeld int           // partitions that those take at the most
 
 	leasesChanged, orphansChanged wait.Broadcast
 
@@ -116,7 +116,9 @@ func (s *Workers) indexOrphan(c *crawlState) {
 		orphan = s.leases[holder] == nil || s.leases[holder].Barred
 	}
 	if orphan && c.head != nil {
-		s.orphans[c.id] = true
+		if !s.orphans[c.id] {
+			s.orphans[c.id], c.orphaned = true, s.pulses()
+		}
 		s.orphansChanged.Fire()
 	} else {
 		delete(s.orphans, c.id)
@@ -164,7 +166,7 @@ func (s *Workers) recountWorkers() {
 		if l.usable() {
 			s.slots += int(l.Lease.Slots)
 			s.room += roomOf(l.Lease)
-			s.mostHeld += mostHeldBy(l.Lease)
+			s.mostHeld += s.mostHeldBy(l.Lease)
 		}
 	}
 	s.leasesChanged.Fire()
@@ -283,7 +285,7 @@ func (s *Workers) moveHolding(c *crawlState, old *wire.Head) {
 func (s *Workers) applyRenewal(c *change) {
 	if l := s.leases[c.name]; l != nil {
 		wasNew := l.isNew()
-		if l.hear(c.now, s.keys.stamps[keyPulse].version); wasNew && !l.isNew() {
+		if l.hear(c.now, s.pulses()); wasNew && !l.isNew() {
 			s.orphansChanged.Fire()
 		}
 	}
@@ -314,7 +316,7 @@ type leaseState struct {
 	starvedAt  int64          // and of Starved
 	heard      time.Time      // when this State saw the last renewal, which is after it was sent
 	joined     time.Time      // when this State first saw it
-	back       time.Time      // when it last renewed after a silence
+	left, back time.Time      // the renewals before and after its last silence
 	pulse      int64          // the leader's latest at that moment; zero before the first
 	patience   time.Duration  // for its silence, if that is more than timing.LeaseTTL
 	replaced   bool           // a newer lease has its worker's name, so its process has probably died

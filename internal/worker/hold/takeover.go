@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -94,29 +95,30 @@ func (t *takeover) finish() {
 	}
 }
 
-// AbandonTakeovers is for a worker that seems to be cut from the store. It releases the crawls that are still being
-// resumed, which loses nothing. Those that have fetched here, and saved nothing yet, go only if a probe fails
-// too: their first upload may just be a large one, and would be so at each holder.
+// maxAbandoned is how many holders in a row may leave a crawl that way. If all workers are slow, each seems to be
+// cut off when it gets the crawl. The next one keeps it, until it has committed or the leader bars that worker.
+const maxAbandoned = 3
+
+var errCutOff = fmt.Errorf("this worker cannot reach the store: %w", frontier.ErrLost)
+
+// AbandonTakeovers is for a worker that seems to be cut from the store. If a probe fails too, it releases the crawls that have
+// saved nothing here yet. Without that, a read may just have met a slow disk, or an upload be large, and would be so at each holder.
 func (c *Crawls) AbandonTakeovers() {
-	cut := fmt.Errorf("this worker cannot reach the store: %w", frontier.ErrLost)
-	var fetching []*holder
-	for _, h := range c.allHolders() {
-		if t := h.takeover; t != nil && !t.finished.Load() {
-			h.stop(cut)
-		} else if t != nil && !t.committed.Load() && !t.probing.Swap(true) {
-			fetching = append(fetching, h)
-		}
-	}
-	if len(fetching) == 0 {
+	doubtful := slices.DeleteFunc(c.allHolders(), func(h *holder) bool {
+		a, _ := h.orders()
+		t := h.takeover
+		return t == nil || t.committed.Load() || a.Head.Abandoned >= maxAbandoned || t.probing.Swap(true)
+	})
+	if len(doubtful) == 0 {
 		return
 	}
 	c.running.Go(func() {
 		ctx, cancel := context.WithTimeout(c.cfg.Session.Context(), timing.SilentAfter)
 		defer cancel()
 		err := store.Probe(ctx, c.cfg.Health.Store, c.cfg.Shipper.Names.Name())
-		for _, h := range fetching {
+		for _, h := range doubtful {
 			if h.takeover.probing.Store(false); err != nil && !h.takeover.committed.Load() {
-				h.stop(cut)
+				h.stop(errCutOff)
 			}
 		}
 	})

@@ -11,6 +11,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/worker/session"
 )
 
 func TestCrawlsThatResumeTogetherShareABoundOnReads(t *testing.T) {
@@ -40,4 +42,30 @@ func TestCrawlsThatResumeTogetherShareABoundOnReads(t *testing.T) {
 			t.Errorf("%d reads are open; want the bound, and one more for the crawl that has resumed", n)
 		}
 	})
+}
+
+func TestALoadIsAbandonedOnlyIfAProbeFailsToo(t *testing.T) {
+	for name, test := range map[string]struct {
+		cut       bool
+		abandoned int32
+		leaves    bool
+	}{"one slow disk": {}, "a cut": {cut: true, leaves: true}, "a cut, like at the last holders": {cut: true, abandoned: maxAbandoned}} {
+		withCrawls(t, func(t *testing.T, c *Crawls, objects *storetest.Store) {
+			objects.SetHook(func(call storetest.Call) (fault storetest.Fault) {
+				if test.cut || call.Name == "data/log" {
+					fault.Delay = 30 * time.Second
+				}
+				return fault
+			})
+			a := assignment("c", 2)
+			a.Head.Abandoned, a.Head.Position = test.abandoned, &wire.Position{Sequence: 1, Log: []*wire.Ref{{Object: "data/log", Length: 1}}}
+			c.Assign(session.Update{New: []*wire.Assignment{a}})
+			time.Sleep(time.Second)
+			c.AbandonTakeovers()
+			time.Sleep(2 * time.Second)
+			if leaves := len(c.Held()) == 0; leaves != test.leaves {
+				t.Errorf("after %s, the crawl leaves: %v", name, leaves)
+			}
+		})
+	}
 }

@@ -96,7 +96,7 @@ func (h *tenure) giveUp(cause error) {
 	a, _ := h.orders()
 	commit := &wire.Commit{Crawl: h.crawl, Token: h.token, Epoch: h.epoch, Version: a.Version, Ending: wire.Ending_PAUSE, Reason: crawl.ReasonPanic}
 	if errors.Is(cause, frontier.ErrLost) || partition.Damaged(cause) && h.cfg.Health.Store.Garbles(h.cfg.Session.Context(), h.cfg.Shipper.Names.Name()) {
-		commit.Ending, commit.Reason = wire.Ending_RELEASE, ""
+		commit.Ending, commit.Reason, commit.Abandons = wire.Ending_RELEASE, "", errors.Is(cause, errCutOff)
 	} else if errors.Is(cause, partition.ErrEncrypted) {
 		commit.Reason = crawl.ReasonSecret
 	} else if partition.Damaged(cause) {
