@@ -9,3 +9,10 @@ const ProblemCold = "urn:fairshare:problem:cold"
 // ProblemUnconfirmed is the type of the 503 for a change that is in force, but that the store lacks, and for a read that shows one.
 // The problem's "result" is the body that success would have had, and its "instance" the path of what was made.
 const ProblemUnconfirmed = "urn:fairshare:problem:unconfirmed"
+
+// A Partial stands in a 2xx for the thing that a confirmed change is about, while the store lacks a later change of that thing.
+// The answer also has those of the thing's members that never change.
+type Partial struct {
+	Partial  bool   `json:"partial"`
+	Location string `json:"location"` // the path at which the thing can be read
+}

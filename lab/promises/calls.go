@@ -166,6 +166,7 @@ func body(value any) json.RawMessage {
 
 type crawlJSON struct {
 	ID, Tenant, State, Reason, Name string
+	Partial                         bool // it says only which crawl a confirmed change is about
 	Seeds                           []string
 	Weight                          int
 	Position                        int       `json:"queue_position"`
@@ -197,7 +198,9 @@ func (c crawlJSON) view() View {
 
 func readCrawl(x *exchange) {
 	if c := (crawlJSON{}); x.decode(&c) {
-		x.Crawls, x.Crawl = []View{c.view()}, c.ID
+		if x.Crawl = c.ID; !c.Partial || x.Method == "GET" {
+			x.Crawls = []View{c.view()}
+		}
 	}
 }
 

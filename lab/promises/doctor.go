@@ -130,7 +130,7 @@ var forgeries = []forgery{
 	{19, "a node dies", func(j *judge) bool { j.Notes = append(j.Notes, &Note{Kind: "died"}); return true }},
 	{20, "an answer is 500", onCall(func(c *Call) bool { return c.Status == 503 && c.Op == "get" }, func(c *Call) { c.Status = 500 })},
 	{21, "a crawl vanishes", onCrawl("plain", func(_ *judge, c *life) bool { c.lastCall("get").Status = 404; return true })},
-	{22, "a key makes a second crawl", onCall(func(c *Call) bool { return c.Op == "submit" && c.Replay && c.ok() }, func(c *Call) { c.Crawls[0].ID = "second" })},
+	{22, "a key makes a second crawl", onCall(func(c *Call) bool { return c.Op == "submit" && c.Replay && c.Crawls != nil }, func(c *Call) { c.Crawls[0].ID = "second" })},
 	{23, "an ended crawl is shown running", onCrawl("plain", func(_ *judge, c *life) bool { return c.editLast(func(v *View) { v.State = "running" }) })},
 	{24, "a stranger gets 200", onCall(func(c *Call) bool { return c.Op == "trespass" }, func(c *Call) { c.Status = 200 })},
 	{25, "a list leaves out a crawl", onCall(func(c *Call) bool {
@@ -139,7 +139,7 @@ var forgeries = []forgery{
 	{26, "a PATCH is lost", onCrawl("ordered", func(_ *judge, c *life) bool {
 		return len(c.writes["name"]) > 2 && c.editLast(func(v *View) { v.Fields["name"] = c.Kind })
 	})},
-	{27, "a late copy undoes a PATCH", onCall(func(c *Call) bool { return c.Replay && c.Sets["name"] != "" && c.ok() }, func(c *Call) { c.Crawls[0].Fields["name"] = c.Sets["name"] })},
+	{27, "a late copy undoes a PATCH", onCall(func(c *Call) bool { return c.Replay && c.Sets["name"] != "" && c.Crawls != nil }, func(c *Call) { c.Crawls[0].Fields["name"] = c.Sets["name"] })},
 	{28, "a suspended crawl fetches", onCrawl("ordered", func(j *judge, c *life) bool {
 		writes := c.writes["state"]
 		for i, w := range writes[:len(writes)-1] {

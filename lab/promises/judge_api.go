@@ -3,6 +3,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"net/url"
@@ -334,8 +335,15 @@ func (j *judge) showsOpenChange(get *Call, outage float64) bool {
 	views := slices.Concat(get.Crawls, get.Unsafe)
 	return len(views) == 1 && slices.ContainsFunc(j.Calls, func(change *Call) bool {
 		concerns := change.Crawl == get.Crawl || change.Op == "submit" && change.Site == views[0].Site || change.Path == "/v1/tenants/"+get.As
+		concerns = concerns || change.As == get.As && altersAccess(change)
 		return concerns && change.Method != "GET" && change.T0 < get.T1 && change.T1 > outage-15 && (!change.definite() || change.T1 > get.T0)
 	})
+}
+
+// altersAccess reports whether a change is of tokens, blocks, releases or a collection's access, for which every status waits.
+func altersAccess(change *Call) bool {
+	return strings.HasPrefix(change.Path, "/v1/tokens") || strings.HasPrefix(change.Path, "/v1/blocks") || strings.HasSuffix(change.Path, "/release") ||
+		change.Method == "PATCH" && bytes.Contains(change.Body, []byte(`"access"`))
 }
 
 // judgeInForce requires the reads in [from, to] to show an unconfirmed suspend or cancel. judgeStarts sees to a submission.

@@ -118,6 +118,20 @@ func TestWhatAnUnconfirmedChangeHasMadeOutlastsLaterFailures(t *testing.T) {
 	}
 }
 
+func TestAPartialAnswerIsFilledInFromItsLocation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		made, err := behind(func(_ int64, r *http.Request) (*http.Response, error) {
+			if r.URL.Path == "/v1/webhooks/id" {
+				return answer(503, `{"type": "`+api.ProblemUnconfirmed+`", "result": {"id": "id", "pending": 3}}`)
+			}
+			return answer(201, `{"partial": true, "location": "/v1/webhooks/id", "id": "id", "secret": "hush"}`)
+		}).CreateWebhook(t.Context(), api.WebhookRequest{})
+		if err != nil || made.Secret != "hush" || made.Pending != 3 {
+			t.Errorf("%+v, %v", made, err)
+		}
+	})
+}
+
 func TestAStalledDownloadDoesNotPassForAnInterruptedOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, err := behind(func(_ int64, r *http.Request) (*http.Response, error) { return freeze(r) }).

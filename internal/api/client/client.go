@@ -201,12 +201,26 @@ func callFrom[T any](ctx context.Context, c *Client, first int, r request) (T, e
 		if err := json.Unmarshal(data, &out); err != nil {
 			return false, finalError{fmt.Errorf("%s does not answer like a coordinator: %w", base, err)}
 		}
+		if answer := new(api.Partial); r.method != http.MethodGet && json.Unmarshal(data, answer) == nil && answer.Partial {
+			c.fillIn(ctx, base, answer.Location, &out)
+		}
 		return false, nil
 	})
 	if p, _ := errors.AsType[*Problem](err); HasResult(err) {
 		err = cmp.Or(json.Unmarshal(p.Result, &out), err)
 	}
 	return out, err
+}
+
+// fillIn lays the thing at a path, as it is in force, over a partial answer. The change is confirmed, so that answer stands if this fails.
+func (c *Client) fillIn(ctx context.Context, base, path string, out any) {
+	resp, err := c.send(ctx, base, request{method: http.MethodGet, path: path})
+	if p, _ := errors.AsType[*Problem](err); HasResult(err) {
+		_ = json.Unmarshal(p.Result, out)
+	} else if err == nil {
+		defer resp.Body.Close()
+		_ = json.NewDecoder(resp.Body).Decode(out)
+	}
 }
 
 func get[T any](ctx context.Context, c *Client, path string) (T, error) {

@@ -124,8 +124,10 @@ func everyChange() []step {
 const lastOfTheTenant = "rotate-token"
 
 // needsTheWeb lists the changes that need a provider's answer, or a site's. They write the same kinds of key as
-// delete-sign-in, create-token and create-crawl. TestACrawlDoesNotListARetryThatTheStoreLacks has what a retry adds.
-func needsTheWeb() []string { return []string{"set-sign-in", "finish-sign-in", "retry-crawl"} }
+// delete-sign-in, create-token, delete-token and create-crawl. TestACrawlDoesNotListARetryThatTheStoreLacks has what a retry adds.
+func needsTheWeb() []string {
+	return []string{"set-sign-in", "finish-sign-in", "sign-out", "retry-crawl"}
+}
 
 // mayNarrow matches the reads that may be answered while the store lacks a change of their tenant: a crawl's status, downloads and replay.
 var mayNarrow = regexp.MustCompile(`^(health|get-crawl|get-import|list-partitions|list-problems|list-webdata|get-replay|create-read-token|download-.*|lookup-.*cdx|create-.*-link)$`)
@@ -305,6 +307,7 @@ func (o *outage) tryAgainst(change step, f furnishing, repeats []step) {
 	}
 	o.failPuts("")
 	for _, s := range repeats {
+		time.Sleep(time.Second / 10)
 		o.checkRepeat(s, before[s], change)
 	}
 }
@@ -314,9 +317,11 @@ func (o *outage) checkRepeat(s step, before reply, change step) {
 	got := o.take(s)
 	if members, _ := got.body.(map[string]any); members["partial"] == true {
 		whole := before.body.(map[string]any)
-		if delete(members, "partial"); whole["id"] != members["id"] {
-			o.Errorf("the repeat of %.100s lacks its id: %v", s.call, got)
+		if there := o.take(step{who: s.who, call: fmt.Sprint("GET ", members["location"])}); there.status != 503 || whole["id"] != members["id"] {
+			o.Errorf("the repeat of %.100s is %v, and its location has %v", s.call, got, there)
 		}
+		delete(members, "partial")
+		delete(members, "location")
 		before.body = maps.Clone(whole)
 		maps.DeleteFunc(before.body.(map[string]any), func(name string, _ any) bool { _, kept := members[name]; return !kept })
 	}
@@ -373,9 +378,11 @@ func TestASlowStoreConfirmsEveryChangeOfABusyTenant(t *testing.T) {
 					}
 					return fault
 				})
-				o.tasks.Go(func() { // Each of its blocks alters what all answers may show.
+				o.tasks.Go(func() { // Each of these changes alters what all answers may show.
 					for i := 0; wait.Sleep(o.ctx, time.Second); i++ {
-						o.tasks.Go(func() { o.take(step{call: `POST /v1/blocks {"url": "http://busy.test/"}`, key: fmt.Sprint(i)}) })
+						o.tasks.Go(func() {
+							o.take(step{who: "operator", call: fmt.Sprintf(`PATCH /v1/tenants/library {"max_queued": %d}`, 1000+i)})
+						})
 					}
 				})
 				time.Sleep(10 * time.Second)

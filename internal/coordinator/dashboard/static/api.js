@@ -43,7 +43,10 @@ export function call(method, path, { signal, ...options } = {}) {
       if (++begun < most) timer = setTimeout(begin, silenceMs);
       ask(method, path, { ...options, signal: ended }).then((answer) => {
         if (method === "GET" && doubtful.has(path)) reportDoubt("");
-        resolve(answer);
+        if (!answer?.partial || method === "GET") return resolve(answer);
+        // The change is safe, but the answer leaves out a later one that is not. A read shows that, and says so.
+        clearTimeout(timer);
+        resolve(call("GET", answer.location, { signal, token: options.token, tenant: options.tenant }).then((now) => ({ ...answer, ...now })));
       }, (problem) => {
         clearTimeout(timer);
         if (method === "GET" && problem.unconfirmed && problem.result) {

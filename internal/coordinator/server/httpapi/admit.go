@@ -5,6 +5,7 @@ package httpapi
 import (
 	"cmp"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 	"sync"
@@ -21,7 +22,7 @@ import (
 type admission struct {
 	caller  Caller
 	key     string // its Idempotency-Key
-	path    string // as it was sent, without its query
+	url     *url.URL
 	conn    *conn
 	shown   func() rules.Shown             // by its answer
 	lapsed  error                          // of checkContact, if its route goes on in an outage
@@ -57,7 +58,7 @@ func (router *Router) admit(rt Route) func(huma.Context, func(huma.Context)) {
 			router.refuse(ctx, err)
 			return
 		}
-		admitted := admission{caller: caller, key: r.Header.Get(keyHeader), path: r.URL.EscapedPath(), conn: connOf(r), leave: func() {}, pay: func(time.Duration) error { return nil }}
+		admitted := admission{caller: caller, key: r.Header.Get(keyHeader), url: r.URL, conn: connOf(r), leave: func() {}, pay: func(time.Duration) error { return nil }}
 		admitted.lapsed, admitted.shown = lapsed, func() rules.Shown { return router.shownBy(r, rt, caller) }
 		if !caller.Operator {
 			limiter := router.cfg.Limiters.of(caller.Tenant, rt.kind())

@@ -29,7 +29,8 @@ var errLapsed = fmt.Errorf("%w: this coordinator has not reached the store for t
 
 func keyParameter() *huma.Param {
 	return &huma.Param{Name: keyHeader, In: "header", Schema: &huma.Schema{Type: huma.TypeString, MaxLength: new(maxKeyLength)},
-		Description: "A repeat with the same key changes nothing, and returns what the first call made, as it is now."}
+		Description: "A repeat with the same key changes nothing, and returns what the first call made, as it is now. " +
+			"If the store lacks a later change of that thing, the answer has only what never changes, with partial: true and the thing's path as location."}
 }
 
 // guardMutation wraps the handler of a route that changes something.
@@ -37,7 +38,7 @@ func guardMutation[I, O any](router *Router, rt Route, handler func(context.Cont
 	return func(ctx context.Context, caller Caller, in *I) (*O, error) {
 		admitted := ctx.Value(admissionKey{}).(admission)
 		request := ledger.Request{Tenant: caller.Tenant, Token: caller.Token, HungUp: func() bool { return admitted.conn.hungUp(admitted.patience(rt)) }}
-		request.Deed = deedOf[O](rt, caller, admitted.path, in)
+		request.Deed = deedOf[O](rt, caller, admitted.url.EscapedPath(), in)
 		key := admitted.key
 		if len([]rune(key)) > maxKeyLength {
 			return nil, Invalid("header."+keyHeader, "it may have %d characters", maxKeyLength)
@@ -56,7 +57,7 @@ func guardMutation[I, O any](router *Router, rt Route, handler func(context.Cont
 		out, noted, err := decide(ctx, router, caller, in, request.Key != "", handler)
 		admitted.leave() // or the tenant's next crawls would wait for the store before they start
 		if err == nil {
-			err = router.confirmSuccess(ctx, caller, out, admitted.shown, int(request.Deed.Status))
+			err = router.confirmSuccess(ctx, admitted, caller, out, int(request.Deed.Status))
 		} else if isRefusal(err) {
 			err = cmp.Or(router.doubtRefusal(ctx, caller.Call, noted, admitted.shown, err), err)
 		}
@@ -122,7 +123,7 @@ func (a admission) patience(rt Route) time.Duration {
 }
 
 // confirmSuccess returns nil if the store has a call's change, and all else that its answer may show.
-func (router *Router) confirmSuccess(ctx context.Context, caller Caller, out any, shownBy func() rules.Shown, status int) error {
+func (router *Router) confirmSuccess(ctx context.Context, admitted admission, caller Caller, out any, status int) error {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
 	began := time.Now()
@@ -143,13 +144,13 @@ func (router *Router) confirmSuccess(ctx context.Context, caller Caller, out any
 	case api.Token, api.Credentials, api.SeedList, api.SiteImport: // No later change alters these.
 		return nil
 	case api.Crawl:
-		shown = rules.Shown{Tenant: body.Tenant, Subjects: OneCrawl.subjects(body.ID)}
+		shown = rules.Shown{Tenant: body.Tenant, Subjects: []rules.Subject{{Topic: rules.TopicCrawls, Name: body.ID}}}
 	default:
-		shown = shownBy()
+		shown = admitted.shown()
 	}
 	err := router.cfg.Ledger.ConfirmShown(ctx, caller.Call, shown, began)
 	if errors.Is(err, ledger.ErrUnconfirmed) {
-		return newPartial(answer, status)
+		return newPartial(answer, admitted.url, status)
 	}
 	return err
 }

@@ -4,8 +4,10 @@ package httpapi
 // Its answer describes a thing as it is now, though, and that may show a later change which the store lacks.
 
 import (
+	"cmp"
 	"encoding/json"
 	"net/http"
+	"net/url"
 	"reflect"
 
 	"github.com/harborlight/fairshare/internal/api"
@@ -39,8 +41,8 @@ func lastingMembers(body any) []string {
 	return names
 }
 
-// newPartial takes the status of the route's success, which an answer may override.
-func newPartial(answer result, status int) error {
+// newPartial takes the URL of the call, and the status of its route's success, which an answer may override.
+func newPartial(answer result, called *url.URL, status int) error {
 	path, body := answer.PathAndBody()
 	var all map[string]json.RawMessage
 	encoded, err := json.Marshal(body)
@@ -49,7 +51,7 @@ func newPartial(answer result, status int) error {
 	} else if err := json.Unmarshal(encoded, &all); err != nil {
 		return err
 	}
-	p := &partial{status: status, header: http.Header{}, members: map[string]any{"partial": true}}
+	p := &partial{status: status, header: http.Header{}, members: map[string]any{"partial": true, "location": locationOf(answer, called)}}
 	for _, name := range lastingMembers(body) {
 		if value, ok := all[name]; ok {
 			p.members[name] = value
@@ -62,4 +64,15 @@ func newPartial(answer result, status int) error {
 		p.header.Set("Location", path)
 	}
 	return p
+}
+
+// locationOf returns the path at which the thing that an answer describes can be read.
+func locationOf(answer result, called *url.URL) string {
+	made, body := answer.PathAndBody()
+	if c, ok := body.(api.Crawl); ok {
+		return "/v1/crawls/" + c.ID
+	} else if tenant := called.Query().Get("tenant"); tenant != "" {
+		return cmp.Or(made, called.EscapedPath()) + "?tenant=" + url.QueryEscape(tenant)
+	}
+	return cmp.Or(made, called.EscapedPath())
 }
