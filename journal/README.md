@@ -307,6 +307,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 450 | [Dividing a shared schedule](450-dividing-a-shared-schedule.md) |
 | 400 | [Bootstrap tells histories apart by committed marks](400-committed-marks.md) |
 | 401 | [Recovery under steady slowness](401-recovery-under-steady-slowness.md) |
+| 411 | [A chain for the audit trail](411-a-chain-for-the-audit-trail.md) |
 
 ## Bugs
 Each bug that was known at format 8 or found since has a file in [bugs](bugs). An earlier one stands at the end of the decision that it changed. "Open" there means open at the time; the [known issues](../docs/known-issues.md) are those of today.

@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/fairshare/internal/ledger/rules"
-	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // tenantsBookedAtOnce leaves most of the lane to users' changes.
@@ -31,9 +30,4 @@ func (term *Term) BookUsage(ctx context.Context, checkStore func(context.Context
 		decisions.Go(func() error { return term.Update(ctx, func(s *rules.State, t *rules.Tx) { s.Usage.Book(t, tenant) }) })
 	}
 	return decisions.Wait()
-}
-
-// ForgetAudit drops rows of the audit trail that the store has.
-func (term *Term) ForgetAudit(ctx context.Context, rows []*wire.AuditRow) error {
-	return updateEach(ctx, term, rows, rules.AuditBatch, func(s *rules.State, t *rules.Tx, row *wire.AuditRow) { s.Audit.Forget(t, row) })
 }

@@ -370,6 +370,7 @@ func (x *AuditRow) GetFields() []string {
 type AuditRows struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rows          []*AuditRow            `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	Previous      *AuditLink             `protobuf:"bytes,2,opt,name=previous,proto3" json:"previous,omitempty"` // the tenant's batch before this one. Formats before 15 have none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -411,6 +412,90 @@ func (x *AuditRows) GetRows() []*AuditRow {
 	return nil
 }
 
+func (x *AuditRows) GetPrevious() *AuditLink {
+	if x != nil {
+		return x.Previous
+	}
+	return nil
+}
+
+// An AuditLink names a batch of one tenant's audit trail. The ledger has that of the last, under audit-link/.
+type AuditLink struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Newest        int64                  `protobuf:"varint,1,opt,name=newest,proto3" json:"newest,omitempty"` // the times of its rows, in Unix nanoseconds
+	Oldest        int64                  `protobuf:"varint,2,opt,name=oldest,proto3" json:"oldest,omitempty"`
+	Digest        uint64                 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	Tenant        uint64                 `protobuf:"fixed64,4,opt,name=tenant,proto3" json:"tenant,omitempty"`  // a digest of the name
+	Horizon       int64                  `protobuf:"varint,5,opt,name=horizon,proto3" json:"horizon,omitempty"` // the time of the newest row in it, or in any batch before it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditLink) Reset() {
+	*x = AuditLink{}
+	mi := &file_accounting_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditLink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditLink) ProtoMessage() {}
+
+func (x *AuditLink) ProtoReflect() protoreflect.Message {
+	mi := &file_accounting_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditLink.ProtoReflect.Descriptor instead.
+func (*AuditLink) Descriptor() ([]byte, []int) {
+	return file_accounting_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AuditLink) GetNewest() int64 {
+	if x != nil {
+		return x.Newest
+	}
+	return 0
+}
+
+func (x *AuditLink) GetOldest() int64 {
+	if x != nil {
+		return x.Oldest
+	}
+	return 0
+}
+
+func (x *AuditLink) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *AuditLink) GetTenant() uint64 {
+	if x != nil {
+		return x.Tenant
+	}
+	return 0
+}
+
+func (x *AuditLink) GetHorizon() int64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
 var File_accounting_proto protoreflect.FileDescriptor
 
 const file_accounting_proto_rawDesc = "" +
@@ -448,9 +533,16 @@ const file_accounting_proto_rawDesc = "" +
 	"\x06status\x18\b \x01(\x05R\x06status\x12\x18\n" +
 	"\asubject\x18\t \x01(\tR\asubject\x12\x16\n" +
 	"\x06fields\x18\n" +
-	" \x03(\tR\x06fields\"4\n" +
+	" \x03(\tR\x06fields\"f\n" +
 	"\tAuditRows\x12'\n" +
-	"\x04rows\x18\x01 \x03(\v2\x13.fairshare.AuditRowR\x04rowsB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
+	"\x04rows\x18\x01 \x03(\v2\x13.fairshare.AuditRowR\x04rows\x120\n" +
+	"\bprevious\x18\x02 \x01(\v2\x14.fairshare.AuditLinkR\bprevious\"\x85\x01\n" +
+	"\tAuditLink\x12\x16\n" +
+	"\x06newest\x18\x01 \x01(\x03R\x06newest\x12\x16\n" +
+	"\x06oldest\x18\x02 \x01(\x03R\x06oldest\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12\x16\n" +
+	"\x06tenant\x18\x04 \x01(\x06R\x06tenant\x12\x18\n" +
+	"\ahorizon\x18\x05 \x01(\x03R\ahorizonB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
 
 var (
 	file_accounting_proto_rawDescOnce sync.Once
@@ -464,7 +556,7 @@ func file_accounting_proto_rawDescGZIP() []byte {
 	return file_accounting_proto_rawDescData
 }
 
-var file_accounting_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_accounting_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_accounting_proto_goTypes = []any{
 	(*UsageRows)(nil),    // 0: fairshare.UsageRows
 	(*UsageRow)(nil),     // 1: fairshare.UsageRow
@@ -472,19 +564,21 @@ var file_accounting_proto_goTypes = []any{
 	(*EarlierUsage)(nil), // 3: fairshare.EarlierUsage
 	(*AuditRow)(nil),     // 4: fairshare.AuditRow
 	(*AuditRows)(nil),    // 5: fairshare.AuditRows
-	nil,                  // 6: fairshare.Gauge.BytesEntry
-	(*Work)(nil),         // 7: fairshare.Work
+	(*AuditLink)(nil),    // 6: fairshare.AuditLink
+	nil,                  // 7: fairshare.Gauge.BytesEntry
+	(*Work)(nil),         // 8: fairshare.Work
 }
 var file_accounting_proto_depIdxs = []int32{
 	1, // 0: fairshare.UsageRows.rows:type_name -> fairshare.UsageRow
-	7, // 1: fairshare.UsageRow.work:type_name -> fairshare.Work
-	6, // 2: fairshare.Gauge.bytes:type_name -> fairshare.Gauge.BytesEntry
+	8, // 1: fairshare.UsageRow.work:type_name -> fairshare.Work
+	7, // 2: fairshare.Gauge.bytes:type_name -> fairshare.Gauge.BytesEntry
 	4, // 3: fairshare.AuditRows.rows:type_name -> fairshare.AuditRow
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 4: fairshare.AuditRows.previous:type_name -> fairshare.AuditLink
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_accounting_proto_init() }
@@ -499,7 +593,7 @@ func file_accounting_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_accounting_proto_rawDesc), len(file_accounting_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3,12 +3,14 @@
 // The leader stores some of one tenant's rows as a batch, and only then drops them from the ledger. A crash in between
 // has them stored again, perhaps in another batch, so a reader takes each id once (read.go). Nothing is ever deleted.
 //
-// Each batch lies in the store twice. Either copy stands in for the other if that is damaged:
+// Each batch lies in the store twice. Either copy stands in for the other if that is damaged or gone:
 //
 //	audit/tenants/TENANT/HOUR/NEWEST-OLDEST-DIGEST-TENANT   for a tenant's list
 //	audit/all/HOUR/NEWEST-OLDEST-DIGEST-TENANT              for the operator's
 //
 // TENANT is a digest of its name. HOUR and NEWEST count down, so that a listing begins with the newest batch.
+//
+// A listing cannot show what it lacks. So each batch links to its tenant's batch before it, and the ledger has the last link (chain.go).
 package audit
 
 import (
@@ -24,6 +26,7 @@ import (
 	"math"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -64,8 +67,11 @@ func folderOf(tenant uint64) string {
 
 // names returns those of both copies.
 func (b batch) names() []string {
-	name := hourOf(b.newest) + fmt.Sprintf(nameFormat, math.MaxInt64-b.newest, b.oldest, b.digest, b.tenant)
-	return []string{folderOf(b.tenant) + name, folderOf(0) + name}
+	return []string{b.nameIn(folderOf(b.tenant)), b.nameIn(folderOf(0))}
+}
+
+func (b batch) nameIn(folder string) string {
+	return folder + hourOf(b.newest) + fmt.Sprintf(nameFormat, math.MaxInt64-b.newest, b.oldest, b.digest, b.tenant)
 }
 
 func parseName(name string) (b batch, ok bool) {
@@ -75,22 +81,23 @@ func parseName(name string) (b batch, ok bool) {
 }
 
 // Store stores some of one tenant's rows, which must be in the order of their ids. The ledger's backup must have them, or a restore could undo their changes.
-func Store(ctx context.Context, s store.Store, rows []*wire.AuditRow) error {
+// It takes the tenant's last link, if there is one, and returns the new one.
+func Store(ctx context.Context, s store.Store, last *wire.AuditLink, rows []*wire.AuditRow) (_ *wire.AuditLink, err error) {
 	for len(rows) > 0 {
 		n := 1
 		for n < len(rows) && hourOf(rows[n].At) == hourOf(rows[0].At) {
 			n++
 		}
-		if err := storeBatch(ctx, s, rows[:n]); err != nil {
-			return err
+		if last, err = storeBatch(ctx, s, last, rows[:n]); err != nil {
+			return nil, err
 		}
 		rows = rows[n:]
 	}
-	return nil
+	return last, nil
 }
 
-func storeBatch(ctx context.Context, s store.Store, rows []*wire.AuditRow) error {
-	plain, err := proto.Marshal(&wire.AuditRows{Rows: rows})
+func storeBatch(ctx context.Context, s store.Store, previous *wire.AuditLink, rows []*wire.AuditRow) (*wire.AuditLink, error) {
+	plain, err := proto.Marshal(&wire.AuditRows{Rows: rows, Previous: previous})
 	var data bytes.Buffer
 	w := gzip.NewWriter(&data)
 	_, _ = w.Write(plain) // A buffer takes all.
@@ -101,30 +108,40 @@ func storeBatch(ctx context.Context, s store.Store, rows []*wire.AuditRow) error
 			err = store.Write(ctx, s, name, data.Bytes())
 		}
 	}
-	return err
+	return &wire.AuditLink{Newest: b.newest, Oldest: b.oldest, Digest: b.digest, Tenant: b.tenant, Horizon: max(b.newest, previous.GetHorizon())}, err
 }
 
-// read fails with pack.ErrDamaged if neither copy is sound.
-func (b batch) read(ctx context.Context, s store.Store) ([]*wire.AuditRow, error) {
-	var passing error
-	for _, name := range b.names() {
+// read fails with pack.ErrDamaged if neither copy is sound. It tries the copy in a folder first.
+// If that one is gone, it also returns the bytes that belong there.
+func (b batch) read(ctx context.Context, s store.Store, folder string) (_ *wire.AuditRows, gone []byte, passing error) {
+	names, isGone := b.names(), false
+	if !strings.HasPrefix(names[0], folder) {
+		slices.Reverse(names)
+	}
+	for _, name := range names {
 		data, err := store.Read(ctx, s, name)
-		if err == nil && digestOf(data) == b.digest {
-			return decode(data)
-		} else if err != nil && !pack.IsDamage(err) && !errors.Is(err, store.ErrNotFound) {
+		switch {
+		case err == nil && digestOf(data) == b.digest:
+			if isGone {
+				gone = data
+			}
+			stored, err := decode(data)
+			return stored, gone, err
+		case errors.Is(err, store.ErrNotFound):
+			isGone = true
+		case err != nil && !pack.IsDamage(err):
 			passing = err
 		}
 	}
-	return nil, cmp.Or(passing, pack.ErrDamaged)
+	return nil, nil, cmp.Or(passing, pack.ErrDamaged)
 }
 
-func decode(data []byte) ([]*wire.AuditRow, error) {
+func decode(data []byte) (*wire.AuditRows, error) {
 	r, err := gzip.NewReader(bytes.NewReader(data))
 	if err != nil {
 		return nil, err
 	}
-	var stored wire.AuditRows
+	stored := new(wire.AuditRows)
 	plain, err := io.ReadAll(r)
-	err = cmp.Or(err, proto.Unmarshal(plain, &stored))
-	return stored.Rows, err
+	return stored, cmp.Or(err, proto.Unmarshal(plain, stored))
 }

@@ -46,6 +46,15 @@ func newest(rows []*wire.AuditRow, q Query, n int) (found []*wire.AuditRow) {
 	return found
 }
 
+func linksFor(q Query, byTenant map[string]*wire.AuditLink) (links []*wire.AuditLink) {
+	for tenant, link := range byTenant {
+		if tenant == cmp.Or(q.Tenant, tenant) {
+			links = append(links, link)
+		}
+	}
+	return links
+}
+
 func sameRows(a, b []*wire.AuditRow) bool {
 	return slices.EqualFunc(a, b, func(a, b *wire.AuditRow) bool { return a.Id == b.Id && a.Who == b.Who })
 }
@@ -55,12 +64,17 @@ func TestPagesHaveEachRowOnceWhereverItLiesAndHoweverOftenItWasStored(t *testing
 	for seed := range uint64(3) {
 		random, objects := rand.New(rand.NewPCG(seed, 0)), storetest.New()
 		all := history(random, 900)
-		inLedger := slices.Clone(all)
+		inLedger, links := slices.Clone(all), map[string]*wire.AuditLink{}
 		move := func() {
 			tenant := inLedger[0].Tenant
 			batch := slices.DeleteFunc(slices.Clone(inLedger), func(row *wire.AuditRow) bool { return row.Tenant != tenant || random.IntN(10) == 0 }) // Some land late.
 			batch = batch[:min(len(batch), 1+random.IntN(3+int(seed)*12))]
-			if check(t, Store(t.Context(), objects, batch)); random.IntN(4) > 0 { // or else the leader has crashed
+			if len(batch) == 0 {
+				return
+			}
+			link, err := Store(t.Context(), objects, links[tenant], batch)
+			if check(t, err); random.IntN(4) > 0 { // or else the leader has crashed
+				links[tenant] = link
 				inLedger = slices.DeleteFunc(inLedger, func(row *wire.AuditRow) bool { return slices.Contains(batch, row) })
 			}
 		}
@@ -73,7 +87,7 @@ func TestPagesHaveEachRowOnceWhereverItLiesAndHoweverOftenItWasStored(t *testing
 		} {
 			want, got := newest(all, q, len(all)), []*wire.AuditRow(nil)
 			for more := true; more; more = q.Before != "" {
-				read := newest(inLedger, q, q.Limit+1)
+				read := InLedger{newest(inLedger, q, q.Limit+1), linksFor(q, links)}
 				if len(inLedger) > 20 {
 					move()
 				}
@@ -97,7 +111,8 @@ func TestEitherCopyStandsInForTheOtherAndTheLossOfBothIsTold(t *testing.T) {
 	rows := history(rand.New(rand.NewPCG(1, 0)), 1)
 	for _, damaged := range []string{Prefix + "all/", Prefix + "tenants/", Prefix} {
 		objects := storetest.New()
-		check(t, Store(t.Context(), objects, rows))
+		_, err := Store(t.Context(), objects, nil, rows)
+		check(t, err)
 		var names []string
 		for object, err := range objects.List(t.Context(), damaged, "") {
 			check(t, err)
@@ -107,7 +122,7 @@ func TestEitherCopyStandsInForTheOtherAndTheLossOfBothIsTold(t *testing.T) {
 			check(t, cmp.Or(objects.Delete(t.Context(), name), store.Write(t.Context(), objects, name, []byte("rot"))))
 		}
 		for _, tenant := range []string{"", rows[0].Tenant} {
-			page, err := Read(t.Context(), objects, Query{Tenant: tenant, Limit: 5}, nil)
+			page, err := Read(t.Context(), objects, Query{Tenant: tenant, Limit: 5}, InLedger{})
 			check(t, err)
 			if lost := damaged == Prefix; sameRows(page.Rows, rows) == lost || strings.HasPrefix(strings.Join(page.Damaged, ""), Prefix) != lost {
 				t.Errorf("with damage under %s, %q gets %+v", damaged, tenant, page)

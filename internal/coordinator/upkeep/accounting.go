@@ -69,10 +69,12 @@ func (k *Keeper) moveAudit(ctx context.Context) error {
 		moves := store.NewGroup(ctx)
 		for _, rows := range due {
 			moves.Go(func(ctx context.Context) error {
-				if err := audit.Store(ctx, k.cfg.Store, rows); err != nil {
+				previous := ledger.Ask(k.cfg.Ledger, (*rules.Audit).Link, rows[0].Tenant)
+				last, err := audit.Store(ctx, k.cfg.Store, previous, rows)
+				if err != nil {
 					return err
 				}
-				return k.cfg.Term.ForgetAudit(ctx, rows)
+				return k.cfg.Term.Update(ctx, func(s *rules.State, t *rules.Tx) { s.Audit.Forget(t, rows, previous, last) })
 			})
 		}
 		if err := moves.Wait(); err != nil {

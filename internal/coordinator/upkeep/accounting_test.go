@@ -20,9 +20,7 @@ import (
 // pathsInTrail returns those of all tenants, sorted.
 func (w *world) pathsInTrail() (paths []string) {
 	for q, more := (audit.Query{Limit: 7}), true; more; more = q.Before != "" {
-		newest := must(ledger.Read(w.ctx, w.ledger, ledger.Latest, func(s *rules.State) ([]*wire.AuditRow, error) {
-			return s.Audit.Newest("", q.Before, q.Limit+1, q.Wants), nil
-		}))
+		newest := must(ledger.Read(w.ctx, w.ledger, ledger.Latest, q.InLedgerOf))
 		page := must(audit.Read(w.ctx, w.store, q, newest))
 		for _, row := range page.Rows {
 			paths = append(paths, row.Path)

@@ -17,26 +17,32 @@ import (
 // Audit has the newest rows of the audit trail. A row is written by the transaction that makes a user's change,
 // and stays until the leader has moved it to the store (package audit). It needs no record of its tenant.
 type Audit struct {
-	rows     map[string]*wire.AuditRow // by id
-	byTenant sortedSets[string]        // their ids, and all under ""
+	rows     map[string]*wire.AuditRow  // by id
+	byTenant sortedSets[string]         // their ids, and all under ""
+	links    map[string]*wire.AuditLink // by tenant
 
 	// What it needs.
 	footprints *footprints
 }
 
 func (s *Audit) init(all *State) {
-	*s = Audit{rows: map[string]*wire.AuditRow{}, byTenant: sortedSets[string]{}, footprints: all.footprints}
+	*s = Audit{rows: map[string]*wire.AuditRow{}, byTenant: sortedSets[string]{}, links: map[string]*wire.AuditLink{}, footprints: all.footprints}
 }
 
 // The keys that Audit owns, or what they begin with, and their values.
 const (
-	keyAudit = "audit/" // + the row's id: wire.AuditRow
+	keyAudit     = "audit/"      // + the row's id: wire.AuditRow
+	keyAuditLink = "audit-link/" // + tenant: the wire.AuditLink of the last batch that has moved to the store
 )
 
 var auditKinds = []kind{
 	{
 		prefix: keyAudit, value: message[wire.AuditRow],
 		apply: func(s *State, c *change) { s.Audit.setRow(c.name, as[wire.AuditRow](c)) },
+	},
+	{
+		prefix: keyAuditLink, value: message[wire.AuditLink],
+		apply: func(s *State, c *change) { setOrDelete(s.Audit.links, c.name, as[wire.AuditLink](c)) },
 	},
 }
 
@@ -150,5 +156,28 @@ func (s *Audit) Due(before time.Time) (batches [][]*wire.AuditRow) {
 	return batches
 }
 
-// Forget is for a row that the store has.
-func (s *Audit) Forget(t *Tx, row *wire.AuditRow) { t.delete(keyAudit + row.Id) }
+// Link returns that of a tenant's last batch, or nil.
+func (s *Audit) Link(tenant string) *wire.AuditLink { return s.links[tenant] }
+
+// Links returns the last of one tenant, or those of all.
+func (s *Audit) Links(tenant string) []*wire.AuditLink {
+	if tenant == "" {
+		return slices.Collect(maps.Values(s.links))
+	} else if link := s.links[tenant]; link != nil {
+		return []*wire.AuditLink{link}
+	}
+	return nil
+}
+
+// Forget is for rows of one tenant that the store has, in batches that lead from the link last back to previous.
+// It does nothing if the tenant has got another link meanwhile, since the chain would lose that one.
+func (s *Audit) Forget(t *Tx, rows []*wire.AuditRow, previous, last *wire.AuditLink) {
+	tenant := rows[0].Tenant
+	if t.depend(keyAuditLink + tenant); !proto.Equal(s.links[tenant], previous) {
+		return
+	}
+	t.put(keyAuditLink+tenant, last)
+	for _, row := range rows {
+		t.delete(keyAudit + row.Id)
+	}
+}

@@ -12,7 +12,7 @@ func TestEachKindOfKeySaysWhatAUsersWriteAlters(t *testing.T) {
 	writtenByNoUser := []string{
 		keyGenerations, keyKeyring, ReencryptedKey, keyLease, keyEnded, keyJury, keyRenderers, keyNote,
 		keyCatalog, keyRetired, keyRetiring, keyErasures, keyTable, keySegment, keyUnfit, keyBacklog,
-		keyPatrol, keyFindings, keyReplica, keyUsage, keyGauge, keyEarlierUsage,
+		keyPatrol, keyFindings, keyReplica, keyUsage, keyGauge, keyEarlierUsage, keyAuditLink,
 	}
 	for prefix, k := range kinds {
 		if k.alters == nil && !isBesideAnother(prefix) && !slices.Contains(writtenByNoUser, prefix) {

@@ -210,7 +210,11 @@ func TestACallLeavesOneRowHoweverManyTransactionsItTakes(t *testing.T) {
 	}
 	b.write(audited(func(s *rules.State, t *rules.Tx) error { return s.Crawls.Suspend(t, id, "") }))
 	first := b.Audit.Due(b.env.Now.Add(1))[0]
-	b.do(func(s *rules.State, t *rules.Tx) { s.Audit.Forget(t, first[0]) })
+	b.do(func(s *rules.State, t *rules.Tx) { s.Audit.Forget(t, first, &wire.AuditLink{Digest: 1}, &wire.AuditLink{Digest: 2}) })
+	if b.Audit.Link(first[0].Tenant) != nil {
+		t.Error("a link has been noted that does not follow the last")
+	}
+	b.do(func(s *rules.State, t *rules.Tx) { s.Audit.Forget(t, first, nil, &wire.AuditLink{Digest: 1}) })
 	if slices.ContainsFunc(slices.Collect(maps.Keys(b.entries)), func(key string) bool { return strings.HasPrefix(key, "audit/") }) {
 		t.Error("a row that has moved is still in the ledger")
 	}

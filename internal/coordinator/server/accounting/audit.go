@@ -10,9 +10,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/audit"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
 	"github.com/harborlight/fairshare/internal/ledger"
-	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/search"
-	"github.com/harborlight/fairshare/internal/wire"
 )
 
 func (s *Service) getAudit(ctx context.Context, caller httpapi.Caller, in *api.AuditQuery) (*httpapi.Reply[api.AuditList], error) {
@@ -22,9 +20,7 @@ func (s *Service) getAudit(ctx context.Context, caller httpapi.Caller, in *api.A
 	}
 	const ms = int64(time.Millisecond)
 	q := audit.Query{Tenant: caller.ListsFor(in.Tenant), Who: in.Who, Since: min(max(sinceMs, 0), math.MaxInt64/ms) * ms, Before: in.Cursor, Limit: in.Limit}
-	newest, err := ledger.Read(ctx, s.cfg.Ledger, caller.Consistency, func(state *rules.State) ([]*wire.AuditRow, error) {
-		return state.Audit.Newest(q.Tenant, q.Before, q.Limit+1, q.Wants), nil
-	})
+	newest, err := ledger.Read(ctx, s.cfg.Ledger, caller.Consistency, q.InLedgerOf)
 	if err != nil {
 		return nil, err
 	}
