@@ -307,6 +307,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 450 | [Dividing a shared schedule](450-dividing-a-shared-schedule.md) |
 | 400 | [Bootstrap tells histories apart by committed marks](400-committed-marks.md) |
 | 401 | [Recovery under steady slowness](401-recovery-under-steady-slowness.md) |
+| 410 | [An answer waits for all of its tenant's changes](410-answers-wait-for-their-tenant.md) |
 | 411 | [A chain for the audit trail](411-a-chain-for-the-audit-trail.md) |
 
 ## Bugs

@@ -83,6 +83,7 @@ func ReadOnly() *Call { return &Call{asked: Request{readsOnly: true}} }
 
 // Begin ties a call to the present raft group, since what it reads from now on holds only there.
 // It then looks up the call's key, and fails as the first try did if that was refused.
+// A call may begin again after ErrBootstrapped, if it then relies on nothing that it has read or written.
 func (l *Ledger) Begin(ctx context.Context, c *Call) error {
 	if !l.mirror.IsAttached() {
 		if err := l.Sync(ctx, Latest); err != nil {

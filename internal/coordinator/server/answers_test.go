@@ -22,6 +22,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/sys/wait"
@@ -398,13 +399,18 @@ func TestASlowStoreConfirmsEveryChangeOfABusyTenant(t *testing.T) {
 	}
 }
 
+func tableOf(sites int) step {
+	text := []byte("PUT /v1/collections/c/sites url")
+	for i := range sites {
+		text = fmt.Appendf(text, "\nhttp://site%d.test/", i)
+	}
+	return step{call: string(text)}
+}
+
 func TestATableThatARepeatFinishesHasOneRowInTheAuditTrail(t *testing.T) {
 	simulateOutage(t, func(o *outage) {
 		o.want(201, "library", "POST /v1/collections", `{"name": "c"}`)
-		table := step{call: "PUT /v1/collections/c/sites url"}
-		for i := range 1000 {
-			table.call += fmt.Sprintf("\nhttp://site%d.test/", i)
-		}
+		table := tableOf(1000)
 		whole := o.ctx
 		o.client.SetFaults(ledgertest.Faults{Delay: 100 * time.Millisecond})
 		short, hangUp := context.WithTimeout(whole, time.Second)
@@ -432,5 +438,30 @@ func TestARepeatedChangeSucceedsAfterItsCrawlHasEnded(t *testing.T) {
 			}
 		}
 		o.want(409, "library", "PATCH "+path, `{"weight": 2}`)
+	})
+}
+
+func TestATableIsWholeAlthoughARestoreHasUndoneItsFirstSteps(t *testing.T) {
+	simulateWithoutWorker(t, func(o *outage) {
+		o.want(201, "library", "POST /v1/collections", `{"name": "c"}`)
+		sites := func() int {
+			return ledger.View(o.ledger, func(s *rules.State) int {
+				c, _ := s.Collections.Get("library", "c")
+				n, _ := s.Sites.Count(c.Record.GetId())
+				return n
+			})
+		}
+		old, imported := o.kv.Disk(), make(chan reply)
+		o.failPuts(store.LedgerPrefix)
+		o.client.SetFaults(ledgertest.Faults{Delay: 20 * time.Millisecond})
+		go func() { imported <- o.take(tableOf(3000)) }()
+		for sites() < 500 {
+			time.Sleep(time.Millisecond)
+		}
+		o.kv.Bootstrap(old)
+		o.setStore(nil)
+		if got := <-imported; got.status != 200 || sites() != 3000 {
+			t.Errorf("the collection has %d sites after %.200s", sites(), fmt.Sprint(got))
+		}
 	})
 }

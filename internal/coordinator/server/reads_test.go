@@ -73,6 +73,7 @@ func (o *outage) start() {
 	o.client = o.kv.Client(1)
 	data := backup.New(backup.Config{
 		KV: o.client, Store: o.objects, Log: log, CheckStore: func(context.Context) error { return nil }, Coordinators: []string{"other"},
+		Tell:     func(context.Context, string, uint64) (bool, error) { return false, nil },
 		AskLease: func(context.Context, string, uint64) time.Duration { return time.Minute },
 	})
 	o.tasks.Go(func() { _ = l.Run(o.ctx, data) })

@@ -114,7 +114,13 @@ func (s *Service) importSites(ctx context.Context, caller httpapi.Caller, in *Ta
 	} else if len(text) > site.MaxTableBytes {
 		return nil, httpapi.Invalid("body", "%v", site.ErrTableTooLarge)
 	}
-	return httpapi.ReplyWith(s.Import(ctx, caller, in.CollectionPath, in.SiteImportQuery, text))
+	answer, err := s.Import(ctx, caller, in.CollectionPath, in.SiteImportQuery, text)
+	for errors.Is(err, ledger.ErrBootstrapped) { // The new raft group may lack some of the steps so far. Comparing the table anew finds them.
+		if err = s.cfg.Ledger.Begin(ctx, caller.Call); err == nil {
+			_, err = s.Import(ctx, caller, in.CollectionPath, in.SiteImportQuery, text) // It would count the steps that are left as unchanged.
+		}
+	}
+	return httpapi.ReplyWith(answer, err)
 }
 
 // Import makes a collection's sites those of a table. Once it has succeeded, a call with the same Caller.Key and table changes nothing.
