@@ -210,7 +210,9 @@ func TestACallLeavesOneRowHoweverManyTransactionsItTakes(t *testing.T) {
 	}
 	b.write(audited(func(s *rules.State, t *rules.Tx) error { return s.Crawls.Suspend(t, id, "") }))
 	first := b.Audit.Due(b.env.Now.Add(1))[0]
-	b.do(func(s *rules.State, t *rules.Tx) { s.Audit.Forget(t, first, &wire.AuditLink{Digest: 1}, &wire.AuditLink{Digest: 2}) })
+	b.do(func(s *rules.State, t *rules.Tx) {
+		s.Audit.Forget(t, first, &wire.AuditLink{Digest: 1}, &wire.AuditLink{Digest: 2})
+	})
 	if b.Audit.Link(first[0].Tenant) != nil {
 		t.Error("a link has been noted that does not follow the last")
 	}
