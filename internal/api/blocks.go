@@ -27,6 +27,10 @@ type Coverage struct {
 	Captures   int      `json:"captures" required:"false" doc:"How many captures it covers now, in all your collections. If that is 0, check the URL and the dates. A list leaves this out."`
 	CountedAll bool     `json:"counted_all" required:"false" doc:"False if there were too many to count, or an index could not be read. The block may then cover more."`
 	Examples   []string `json:"examples" required:"false" nullable:"false" doc:"Up to five of their URLs. They may differ from url in their spelling, or in a parameter that looks like a session's id."`
+
+	Lookalikes     []string `json:"lookalikes,omitempty" doc:"Up to 20 other URLs at its domain that no block covers, and that may show the same: they have the body or the title of a covered capture, or its URL with more parameters. The likeliest come first."`
+	LookalikeCount int      `json:"lookalike_count,omitempty" doc:"How many such URLs were found."`
+	MayHaveMore    bool     `json:"may_have_more_lookalikes,omitempty" doc:"Not all captures at its domain could be compared."`
 }
 
 // BlockList is all of the caller's blocks, oldest first.

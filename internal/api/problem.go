@@ -16,3 +16,6 @@ type Partial struct {
 	Partial  bool   `json:"partial"`
 	Location string `json:"location"` // the path at which the thing can be read
 }
+
+// ProblemChanged is the type of the problem that a download can no longer be made as its as_of says.
+const ProblemChanged = "urn:fairshare:problem:changed"

@@ -54,6 +54,19 @@ func showBlock(w io.Writer, b api.Block) {
 			row(w, "  "+url)
 		}
 	}
+	showLookalikes(w, cmp.Or(b.Coverage, new(api.Coverage)))
+}
+
+func showLookalikes(w io.Writer, c *api.Coverage) {
+	if c.LookalikeCount > 0 {
+		row(w, "Still not blocked: "+plural(c.LookalikeCount, "URL")+" that may show the same. Look at these, and block those that do:")
+	}
+	for _, url := range c.Lookalikes {
+		row(w, "  "+url)
+	}
+	if c.MayHaveMore {
+		row(w, "Not all captures of its domain were compared. Search for the page's words, to find it at other addresses.")
+	}
 }
 
 func showBlocks(w io.Writer, list api.BlockList) {

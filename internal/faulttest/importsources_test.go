@@ -148,6 +148,15 @@ func beginsEarlyAndCanBeContinued(t *testing.T, output string) {
 			if rest.Code != step.want || rest.Code == http.StatusPartialContent && rest.Body.String() != whole.Body.String()[from:] {
 				n.Errorf("once the collection has page %d, the rest is %d with %d bytes", step.original, rest.Code, rest.Body.Len())
 			}
+			_, query, _ := strings.Cut(whole.Header().Get("Content-Location"), "?")
+			asked := output
+			output = strings.Split(output, "?")[0] + "?" + query
+			if blind := download("Range", fmt.Sprintf("bytes=%d-", from)); step.want == http.StatusOK && blind.Code != http.StatusConflict {
+				n.Errorf("its own address gives another file, with %d", blind.Code)
+			} else if step.want != http.StatusOK && blind.Body.String() != rest.Body.String() {
+				n.Errorf("its own address does not give the rest, but %d", blind.Code)
+			}
+			output = asked
 		}
 	})
 }

@@ -561,6 +561,7 @@ type Member struct {
 	Originals     bool                   `protobuf:"varint,22,opt,name=originals,proto3" json:"originals,omitempty"`  // it is an external source of which nothing is listed, and only imported revisits find their originals
 	Unread        bool                   `protobuf:"varint,23,opt,name=unread,proto3" json:"unread,omitempty"`        // its record was damaged when the index was made again, so only its id is known
 	Whole         bool                   `protobuf:"varint,24,opt,name=whole,proto3" json:"whole,omitempty"`          // it is pruned, and has all its captures. Formats before 15 thinned such runs
+	Imported      int64                  `protobuf:"varint,430,opt,name=imported,proto3" json:"imported,omitempty"`   // when an import ended, since its ended is the time of its last capture; zero before format 15
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -684,6 +685,13 @@ func (x *Member) GetWhole() bool {
 		return x.Whole
 	}
 	return false
+}
+
+func (x *Member) GetImported() int64 {
+	if x != nil {
+		return x.Imported
+	}
+	return 0
 }
 
 // ExternalSource is a crawl whose embeds are needed in collections that it is not in, or may be.
@@ -1382,7 +1390,7 @@ const file_collection_proto_rawDesc = "" +
 	"doubted_in\x18\x10 \x01(\tR\tdoubtedIn\x12\x18\n" +
 	"\arefused\x18\x12 \x01(\x06R\arefused\x12\x19\n" +
 	"\bfound_in\x18\x14 \x01(\tR\afoundIn\x12\x19\n" +
-	"\bsaved_in\x18\x15 \x01(\tR\asavedIn\"\xc2\x02\n" +
+	"\bsaved_in\x18\x15 \x01(\tR\asavedIn\"\xdf\x02\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x12\n" +
 	"\x04urls\x18\x02 \x01(\x03R\x04urls\x12\x14\n" +
@@ -1396,7 +1404,8 @@ const file_collection_proto_rawDesc = "" +
 	"\x06embeds\x18\x15 \x03(\x03R\x06embeds\x12\x1c\n" +
 	"\toriginals\x18\x16 \x01(\bR\toriginals\x12\x16\n" +
 	"\x06unread\x18\x17 \x01(\bR\x06unread\x12\x14\n" +
-	"\x05whole\x18\x18 \x01(\bR\x05whole\"\x81\x04\n" +
+	"\x05whole\x18\x18 \x01(\bR\x05whole\x12\x1b\n" +
+	"\bimported\x18\xae\x03 \x01(\x03R\bimported\"\x81\x04\n" +
 	"\x0eExternalSource\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12@\n" +
 	"\amembers\x18\x02 \x03(\v2&.fairshare.ExternalSource.MembersEntryR\amembers\x12\x18\n" +

@@ -149,6 +149,9 @@ func (t *transfer) open(ctx context.Context, base string) (io.ReadCloser, int64,
 	takesUp := t.etag == "" && t.Offset > 0 && t.Tag != ""
 	if takesUp && StatusOf(err) == http.StatusRequestedRangeNotSatisfiable {
 		return nil, 0, finalError{ErrChanged}
+	} else if p, ok := errors.AsType[*Problem](err); ok && p.Type == api.ProblemChanged && t.query.Has("as_of") {
+		t.query.Del("as_of") // The latest will do if nothing is written yet, or if it has the same tag.
+		return nil, 0, errPreparing
 	} else if err != nil {
 		return nil, 0, err
 	}
@@ -164,6 +167,9 @@ func (t *transfer) open(ctx context.Context, base string) (io.ReadCloser, int64,
 		resp.Body.Close()
 		return nil, 0, finalError{errNoResume}
 	}
+	if at, err := url.Parse(resp.Header.Get("Content-Location")); err == nil && t.Format != "report" { // A report's tag has all that.
+		t.keepTo(at.Query().Get("as_of"))
+	}
 	if t.etag = resp.Header.Get("ETag"); t.Began != nil {
 		t.Began(t.etag)
 	}
@@ -177,6 +183,13 @@ func (t *transfer) open(ctx context.Context, base string) (io.ReadCloser, int64,
 	return resp.Body, t.Offset - overlap + resp.ContentLength, nil
 }
 
+// keepTo has further requests leave out the crawls that end in the output's collection meanwhile.
+func (t *transfer) keepTo(asOf string) {
+	if asOf != "" {
+		t.query.Set("as_of", asOf)
+	}
+}
+
 func (t *transfer) notePending(body io.Reader) error {
 	var pending export.Pending
 	if err := json.NewDecoder(body).Decode(&pending); err != nil {
@@ -185,6 +198,7 @@ func (t *transfer) notePending(body io.Reader) error {
 	if pending.Version != 0 { // A collection has none.
 		t.query.Set("version", fmt.Sprint(pending.Version))
 	}
+	t.keepTo(pending.AsOf)
 	t.prepared = max(t.prepared, pending.ReadBytes)
 	if t.Preparing != nil {
 		t.Preparing(pending.ReadBytes, pending.Version)

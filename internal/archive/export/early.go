@@ -20,6 +20,37 @@ const (
 	stateDigits     = 16
 )
 
+// earlyEdition begins the name that stands for an edition in an early output's address. The state follows.
+const earlyEdition = "early."
+
+func (j job) mayBeEarly(format Format) bool {
+	return j.crawl.Streams && (format == FormatWARC || format == FormatText && j.crawl.Originals == nil)
+}
+
+// openEarly returns an output that begins early or continues such a one, or else nil. Naming an edition reads all of
+// the collection's tables, for which that must not wait. So its address names the state, and its bytes go by its tag.
+func (j job) openEarly(format Format, version int64, giveUp <-chan time.Time) (*Output, error) {
+	state, isNamed := strings.CutPrefix(j.crawl.Edition, earlyEdition)
+	switch {
+	case j.crawl.Collection == nil, format != FormatWARC && format != FormatText:
+		return nil, nil
+	case isNamed:
+		j.crawl.Edition, j.crawl.Resumes, j.crawl.Streams = "", j.earlyTag(state), false
+	case j.crawl.Edition != "", !j.mayBeEarly(format) && !strings.Contains(j.crawl.Resumes, "."):
+		return nil, nil
+	}
+	out, err := j.resolve(format, version, true, giveUp)
+	if err != nil {
+		return nil, err
+	} else if _, state, isEarly := strings.Cut(out.Tag, "."); isEarly {
+		out.AsOf = earlyEdition + state
+		return out, nil
+	} else if out.Close(); isNamed {
+		return nil, ErrEditionGone
+	}
+	return nil, nil
+}
+
 func (j job) earlyTag(state string) string {
 	return fmt.Sprintf("%d-%08x.%s", j.view.Version, j.release, state)
 }

@@ -70,6 +70,8 @@ type Crawl struct {
 	Earlier []Crawl
 	// Collection is nil but for an import, whose revisits have their originals there: see imported.go. It returns nil if it is in none.
 	Collection func(context.Context) (*collection.Reader, error)
+	// Edition names the crawls of that collection which count, or is empty for all: see edition.go.
+	Edition string
 	// Streams says that a large output will only be streamed. Resumes is the tag of a download that is being continued, if any.
 	Streams bool
 	Resumes string
@@ -139,8 +141,9 @@ func New(s store.Store) *Exporter {
 // Pending is the error of an output that is still being prepared. The work goes on
 // for as long as somebody asks again within a minute.
 type Pending struct {
-	Version   int64 `json:"version" doc:"Ask again with this as ?version=. A collection has none."`
-	ReadBytes int64 `json:"read_bytes" doc:"How much of the archive is indexed. That is all of it, unless it is from an older release."`
+	Version   int64  `json:"version" doc:"Ask again with this as ?version=. A collection has none."`
+	AsOf      string `json:"as_of,omitempty" doc:"Ask again with this as ?as_of=, or each crawl that ends in the collection would begin the work anew."`
+	ReadBytes int64  `json:"read_bytes" doc:"How much of the archive is indexed. That is all of it, unless it is from an older release."`
 }
 
 func (p *Pending) Error() string {
@@ -158,12 +161,13 @@ type job struct {
 
 	embeds   *resolved // nil unless its output has embeds of other crawls
 	selected *selected // nil unless it is a collection's
+	edition  string    // empty unless the output rests on a collection
 
 	// These are nil but for an import whose output needs its originals.
 	collection *collection.Reader
 	imported   *collection.Originals
 	resolved   *resolved
-	state      string // of the collection
+	state      string // the digest of the edition
 	resolving  *build
 }
 

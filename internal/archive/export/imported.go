@@ -32,20 +32,38 @@ type resolved struct {
 }
 
 // beginResolving gives the job its collection, and has what that holds looked up until release, if the output needs them.
-func (j *job) beginResolving() (release func(), err error) {
+// An output that may be early takes the collection as it is, without waiting for an edition.
+func (j *job) beginResolving(early bool) (release func(), err error) {
 	if j.crawl.Collection == nil || j.crawl.Originals == nil && j.crawl.Text == nil {
 		return func() {}, nil
-	} else if j.collection, err = j.crawl.Collection(j.ctx); j.collection == nil {
+	} else if j.crawl.Edition != noCollection {
+		if j.collection, err = j.crawl.Collection(j.ctx); err != nil {
+			return nil, err
+		}
+	}
+	if j.collection == nil {
+		if j.edition = noCollection; cmp.Or(j.crawl.Edition, noCollection) != noCollection {
+			return nil, ErrEditionGone
+		}
 		j.resolved, j.crawl.Originals = new(resolved), nil
-		return func() {}, err
+		return func() {}, nil
 	}
-	j.imported = j.collection.Originals(allButOthersSecrets(j.crawl.ID))
-	state, err := j.collection.Pin(j.ctx)
-	if err != nil {
-		return nil, err
+	shows := allButOthersSecrets(j.crawl.ID)
+	if early {
+		state, err := j.collection.Pin(j.ctx)
+		if err != nil {
+			return nil, err
+		}
+		j.state = state[:stateDigits]
+	} else {
+		ed, err := j.freeze(j.ctx, j.collection, j.crawl.Edition, "")
+		if err != nil {
+			return nil, err
+		}
+		j.edition, j.state, shows = ed.String(), ed.digest, ed.within(shows)
 	}
-	j.state = state[:stateDigits]
-	key, began := layoutKey{j.crawl.ID, "revisits", fmt.Sprint(j.view.Version, " ", state, j.crawl.Originals != nil)}, time.Now()
+	j.imported = j.collection.Originals(shows)
+	key, began := layoutKey{j.crawl.ID, "revisits", fmt.Sprint(j.view.Version, " ", j.state, j.crawl.Originals != nil)}, time.Now()
 	j.resolving, release, err = j.build(key, *j, func(j job) ([]piece, error) {
 		found, err := findOriginals(j)
 		if err == nil && time.Since(began) > resolvePatience/2 { // See early.go. Without the note, a download only begins anew.
@@ -60,7 +78,7 @@ func (j *job) awaitResolved(giveUp <-chan time.Time) error {
 	if j.resolving == nil {
 		return nil
 	} else if err := j.resolving.await(j.ctx, giveUp, j.view.Version); err != nil {
-		return err
+		return naming(j.edition, err)
 	}
 	if j.resolved, j.resolving = j.resolving.pieces[0].resolved, nil; len(j.resolved.borrowed) == 0 {
 		j.crawl.Originals = nil

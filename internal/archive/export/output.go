@@ -21,7 +21,7 @@ type Output struct {
 	// Tag differs between outputs that differ, even if they are of the same
 	// version: nodes may run different releases.
 	Tag string
-	// AsOf is empty but for a report. It has what that shows besides its version, for Crawl.AsOf.
+	// AsOf has what decides its bytes besides its version, if anything: the text for a report's Crawl.AsOf, or the name of an edition.
 	AsOf string
 	Size int64 // once it has been laid out
 
@@ -58,11 +58,19 @@ func (e *Exporter) Open(ctx context.Context, c Crawl, format Format, version int
 			return nil, err
 		}
 	}
-	release, err := j.beginResolving()
+	if out, err := j.openEarly(format, version, giveUp); out != nil || err != nil {
+		return out, err
+	}
+	return j.resolve(format, version, false, giveUp)
+}
+
+// resolve returns the output once its originals have been looked up, or before that if it can begin early.
+func (j job) resolve(format Format, version int64, early bool, giveUp <-chan time.Time) (*Output, error) {
+	release, err := j.beginResolving(early)
 	if err != nil {
 		return nil, err
 	}
-	mayBeEarly := c.Streams && (format == FormatWARC || format == FormatText && c.Originals == nil)
+	mayBeEarly := j.mayBeEarly(format)
 	if mayBeEarly {
 		giveUp = time.After(resolvePatience)
 	}
@@ -71,7 +79,7 @@ func (e *Exporter) Open(ctx context.Context, c Crawl, format Format, version int
 		if format == FormatText { // Each page looks its own original up.
 			texts = []text{pages(index.ByOffset, "")}
 		}
-		return &Output{Version: version, Tag: j.earlyTag(j.state), large: true, job: j, format: format, texts: texts, stop: release, release: func() {}}, nil
+		return &Output{Version: version, AsOf: j.edition, Tag: j.earlyTag(j.state), large: true, job: j, format: format, texts: texts, stop: release, release: func() {}}, nil
 	}
 	if release(); err != nil {
 		return nil, err
@@ -82,7 +90,7 @@ func (e *Exporter) Open(ctx context.Context, c Crawl, format Format, version int
 func (j job) output(format Format, version int64) (*Output, error) {
 	c, e := j.crawl, j.Exporter
 	j.apart = format == FormatWACZ && c.Originals == nil
-	o := &Output{Version: version, job: j, format: format, stop: func() {}, release: func() {}}
+	o := &Output{Version: version, AsOf: j.edition, job: j, format: format, stop: func() {}, release: func() {}}
 	urls, sum := c.URLs, crc32.Update(e.release, crc32.IEEETable, fmt.Append(nil, c.Originals != nil, c.Retried, c.Text != nil))
 	if borrowed := cmp.Or(j.resolved, j.embeds); borrowed != nil {
 		sum += borrowed.digest
@@ -162,7 +170,7 @@ func (o *Output) LayOut(giveUp <-chan time.Time) error {
 		return err
 	}
 	if err := o.layout.await(o.job.ctx, giveUp, o.Version); err != nil {
-		return err
+		return naming(o.job.edition, err)
 	}
 	o.Size = 0
 	for _, p := range o.layout.pieces {

@@ -31,6 +31,7 @@ type Selection struct {
 	Captures *collection.Reader // that nobody has used yet
 	Archives func(crawl string) archive.Source
 	index.Extent
+	Edition string // empty for the latest: see edition.go
 
 	// Shows says whether a capture may be in the download at all. Hiding differs whenever its answers may.
 	Shows  func(context.Context, *collection.Capture) (bool, error)
@@ -39,7 +40,7 @@ type Selection struct {
 	Search func(url string, response []byte, limit int) (embeds, files []string, hasScripts bool)
 }
 
-// selected is a Selection of the crawls that its collection had when it was opened.
+// selected is a Selection of the crawls of one edition.
 type selected struct {
 	Selection
 	members map[string]*wire.Member
@@ -50,25 +51,24 @@ type selected struct {
 
 // OpenCollection returns the WACZ of a selection. It fails with *Pending if giveUp delivers first. The Output is bound to ctx.
 func (e *Exporter) OpenCollection(ctx context.Context, s Selection, giveUp <-chan time.Time) (*Output, error) {
-	members, err := s.Captures.Freeze(ctx)
+	ed, err := e.freeze(ctx, s.Captures, s.Edition, s.Hiding)
 	if err != nil {
 		return nil, err
 	}
-	own, state := selected{Selection: s, members: members, numbers: map[string]uint64{}}, sha256.New()
-	fmt.Fprintf(state, "%#v %d %d %q", s.Site, s.From, s.Until, s.Hiding)
-	for _, id := range slices.Sorted(maps.Keys(members)) {
-		m, sum := members[id], sha256.Sum256([]byte(id))
+	own := selected{Selection: s, members: ed.members, numbers: map[string]uint64{}}
+	for id := range ed.members {
+		sum := sha256.Sum256([]byte(id))
 		own.numbers[id] = binary.BigEndian.Uint64(sum[:])
-		fmt.Fprintln(state, id, m.Deleted, m.Pruned, m.Originals, m.Embeds)
 	}
-	j := job{Exporter: e, ctx: ctx, crawl: Crawl{Tenant: s.Record.Tenant, Created: time.Unix(0, s.Record.Created), Originals: s.Archives}}
-	b, release, err := e.build(layoutKey{s.Record.Id, "plan", string(state.Sum(nil))}, j, own.makePlan)
+	state := fmt.Sprintf("%#v %d %d %s", s.Site, s.From, s.Until, ed)
+	j := job{Exporter: e, ctx: ctx, edition: ed.String(), crawl: Crawl{Tenant: s.Record.Tenant, Created: time.Unix(0, s.Record.Created), Originals: s.Archives}}
+	b, release, err := e.build(layoutKey{s.Record.Id, "plan", state}, j, own.makePlan)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
 	if err := b.await(ctx, giveUp, 0); err != nil {
-		return nil, err
+		return nil, naming(j.edition, err)
 	}
 	// The tag goes by the captures, so that a download can be continued although other sites have been crawled since.
 	planned := own
@@ -77,7 +77,7 @@ func (e *Exporter) OpenCollection(ctx context.Context, s Selection, giveUp <-cha
 	j.selected, j.crawl.ID = &planned, fmt.Sprintf("%s-%.4x", s.Record.Name, planned.plan.digest)
 	planned.info = warc.Info(s.Record.Name, warcName(j.crawl), j.crawl.Created, nil)
 	j.parts = []crawlPart{{Crawl: j.crawl, view: &archive.View{Version: int64(len(planned.info))}}}
-	return &Output{Tag: tag, job: j, format: FormatWACZ, stop: func() {}, release: func() {}}, nil
+	return &Output{Tag: tag, AsOf: j.edition, job: j, format: FormatWACZ, stop: func() {}, release: func() {}}, nil
 }
 
 // numberOf names a record. The crawls' numbers are random, and so lie much further apart than any offsets.
@@ -95,7 +95,9 @@ func (s *selected) shown(ctx context.Context) collection.Filter {
 	}
 }
 
-func (s *selected) isChosen(c *collection.Capture) bool { return s.HasTime(c.Time) && s.Site.Has(c.URL) }
+func (s *selected) isChosen(c *collection.Capture) bool {
+	return s.HasTime(c.Time) && s.Site.Has(c.URL)
+}
 
 // each calls see with those of some captures that are wanted and shown, until see reports false.
 func (s *selected) each(ctx context.Context, captures iter.Seq2[collection.Capture, error], wanted func(*collection.Capture) bool, see func(*collection.Capture) (bool, error)) error {

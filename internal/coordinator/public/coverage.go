@@ -23,11 +23,12 @@ type Coverage struct {
 	block   *wire.Block
 	rules   *blockList
 	covered map[index.Place]bool
+	traits  traits
 }
 
 // NewCoverage has counted nothing yet.
 func NewCoverage(block *wire.Block) *Coverage {
-	return &Coverage{block: block, rules: newBlockList([]*wire.Block{block}), covered: map[index.Place]bool{}}
+	return &Coverage{block: block, rules: newBlockList([]*wire.Block{block}), covered: map[index.Place]bool{}, traits: newTraits()}
 }
 
 // Captures returns the count so far.
@@ -43,6 +44,7 @@ func (v *Coverage) Add(ctx context.Context, captures *collection.Reader) (all bo
 				continue
 			}
 			v.covered[index.Place{Crawl: strings.Clone(c.Crawl), Offset: c.Offset}] = true
+			v.traits.add(&c.Entry)
 			if len(v.Examples) < maxExamples && !slices.Contains(v.Examples, c.URL) {
 				v.Examples = append(v.Examples, c.URL)
 			}

@@ -3,6 +3,7 @@ package public_test
 import (
 	"bytes"
 	"compress/gzip"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -410,7 +411,7 @@ func (l library) imported(collection string, records ...[5]string) api.Crawl {
 	}
 	request := must(http.NewRequestWithContext(l.t.Context(), http.MethodPost, l.cluster.URL+"/v1/imports?name=a.warc&collection="+collection, nil))
 	request.Header.Set("Authorization", "Bearer "+l.token)
-	request.Header.Set("Idempotency-Key", "import")
+	request.Header.Set("Idempotency-Key", fmt.Sprintf("%x", sha256.Sum256([]byte(collection+file.String()))))
 	var made api.Crawl
 	localtest.Eventually(l.t, "the file is taken", func() bool {
 		request.Body, request.ContentLength = io.NopCloser(strings.NewReader(file.String())), int64(file.Len())

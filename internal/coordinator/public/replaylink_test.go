@@ -1,10 +1,8 @@
 package public_test
 
 import (
-	"encoding/json"
 	"fmt"
 	"html"
-	"net/http"
 	"net/url"
 	"strings"
 	"testing"
@@ -145,14 +143,9 @@ func TestADownloadLinkDoesNotOpenALaterCollectionOfItsName(t *testing.T) {
 	l := open(t)
 	makeLink := func() string {
 		l.private("gov")
-		request := must(http.NewRequestWithContext(t.Context(), http.MethodPost, l.cluster.URL+"/v1/collections/gov/download-link", nil))
-		request.Header.Set("Authorization", "Bearer "+l.token)
-		reply := must(http.DefaultClient.Do(request))
-		defer reply.Body.Close()
-		var link api.DownloadLink
-		must(0, json.NewDecoder(reply.Body).Decode(&link))
-		get(t, 200, l.cluster.URL+link.URL)
-		return l.cluster.URL + link.URL
+		link := l.downloadLink("/v1/collections/gov/download-link")
+		get(t, 200, link)
+		return link
 	}
 	earlier := makeLink()
 	must(0, l.DeleteCollection(t.Context(), "gov"))

@@ -73,11 +73,15 @@ func (c Crawl) IsSignedIn() bool {
 
 func ownMember(c Crawl) *wire.Member {
 	imported := c.Head.GetPosition().GetImport()
-	return &wire.Member{
+	m := &wire.Member{
 		Crawl: c.ID, Urls: c.Head.GetPosition().GetSaved(), Bytes: c.Head.GetPosition().GetArchiveBytes(),
 		Started: cmp.Or(imported.GetFirst(), c.Record.Started), Ended: cmp.Or(imported.GetLast(), c.Record.Finished), Finished: c.Record.State == string(crawl.Finished),
 		Secret: c.IsSignedIn(),
 	}
+	if c.Spec.IsImport() {
+		m.Imported = c.Record.Finished
+	}
+	return m
 }
 
 // membership returns one on which the decision now depends, or nil.

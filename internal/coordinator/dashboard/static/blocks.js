@@ -14,7 +14,7 @@ const period = ({ from, to }) => [from && `from ${day(from)}`, to && `up to ${da
 export function blocksPage(main, { me, query, signal }) {
   let all = [];
   const covered = h("div", { role: "status" });
-  const showCoverage = (block) => render(covered, coverageOf(block));
+  const showCoverage = (block) => render(covered, coverageOf(block), lookalikesOf(block, may(me, "admin") && ((url) => addBlock({ url, tenant: ownerOf(block, me) }, () => { count(block.id); refresh(); }))));
   const count = (id) => call("GET", path`/v1/blocks/${id}`).then(showCoverage, (problem) => render(covered, h("p", { class: "error" }, problem.message)));
   const refresh = directory(main, {
     title: "Blocks",
@@ -45,6 +45,13 @@ function coverageOf({ url, captures, counted_all, examples }) {
   const count = `${counted_all ? "" : "at least "}${format.count(captures)} ${captures === 1 ? "capture" : "captures"}`;
   return h("section", { class: "card" }, h("p", {}, `The block of ${url} covers ${count}${examples.length > 0 ? ". The first URLs are:" : "."}`),
     h("ul", { class: "patterns" }, examples.map((example) => h("li", {}, h("code", {}, example)))));
+}
+
+function lookalikesOf({ lookalikes = [], lookalike_count, may_have_more_lookalikes }, block) {
+  return (lookalikes.length > 0 || may_have_more_lookalikes) && h("section", { class: "card" },
+    lookalikes.length > 0 && h("p", { class: "notice" }, `Still not blocked: ${format.plural(lookalike_count, "URL")} that may show the same. Look at these, and block those that do.`),
+    h("ul", { class: "patterns" }, lookalikes.map((url) => h("li", {}, h("code", {}, url), block && rowAction("Block too…", url, () => block(url))))),
+    may_have_more_lookalikes && h("p", {}, "Not all captures of its domain were compared. Search for the page’s words, to find it at other addresses."));
 }
 
 export function addBlock({ url, tenant }, changed = ({ id }) => { location.hash = path`/blocks?made=${id}`; }) {

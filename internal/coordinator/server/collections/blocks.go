@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/coordinator/public"
 	"github.com/harborlight/fairshare/internal/coordinator/server/httpapi"
@@ -77,12 +78,16 @@ func (s *Service) describeCovering(ctx context.Context, consistency ledger.Consi
 		return state.Collections.List(block.Tenant, "", mostCollections), nil
 	})
 	coverage, all := public.NewCoverage(block), err == nil && len(collections) < mostCollections
+	var readers []*collection.Reader
 	for _, c := range collections {
-		all = coverage.Add(ctx, s.cfg.Archives.Captures(c)) && all
+		captures := s.cfg.Archives.Captures(c)
+		readers, all = append(readers, captures), coverage.Add(ctx, captures) && all
 	}
-	s.cfg.Limiters.Charge(block.Tenant, httpapi.Reads, httpapi.CallsPerLookup+len(collections)+coverage.LookedAt/capturesPerCall)
+	alike := coverage.Lookalikes(ctx, readers, ledger.Ask(s.cfg.Ledger, (*rules.Accounts).Blocks, block.Tenant))
+	s.cfg.Limiters.Charge(block.Tenant, httpapi.Reads, httpapi.CallsPerLookup+2*len(collections)+(coverage.LookedAt+alike.LookedAt)/capturesPerCall)
 	shown := describeBlock(block)
-	shown.Coverage = &api.Coverage{Captures: coverage.Captures(), CountedAll: all, Examples: append([]string{}, coverage.Examples...)}
+	shown.Coverage = &api.Coverage{Captures: coverage.Captures(), CountedAll: all, Examples: append([]string{}, coverage.Examples...), MayHaveMore: !all || alike.IsPart}
+	shown.Lookalikes, shown.LookalikeCount = alike.Likeliest()
 	return shown
 }
 

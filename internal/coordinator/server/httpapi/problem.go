@@ -99,7 +99,8 @@ func Status(err error) int {
 		return http.StatusForbidden
 	case errors.Is(err, ledger.ErrNotFound), errors.Is(err, archive.ErrNoVersion):
 		return http.StatusNotFound
-	case errors.Is(err, ledger.ErrConflict), errors.Is(err, export.ErrTooManyOriginals), errors.Is(err, export.ErrTooManyEmbeds):
+	case errors.Is(err, ledger.ErrConflict), errors.Is(err, export.ErrTooManyOriginals), errors.Is(err, export.ErrTooManyEmbeds),
+		errors.Is(err, export.ErrEditionGone):
 		return http.StatusConflict
 	case errors.Is(err, ledger.ErrRefused), errors.Is(err, export.ErrBusy):
 		return http.StatusTooManyRequests
@@ -116,6 +117,8 @@ func (ps Problems) For(operation string, err error) *huma.ErrorModel {
 	switch {
 	case field != nil:
 		p.Detail, p.Errors = field.Error(), []*huma.ErrorDetail{{Location: field.Location, Message: field.Message}}
+	case errors.Is(err, export.ErrEditionGone):
+		p.Type = api.ProblemChanged
 	case errors.Is(err, contain.ErrPanic):
 		ps.Log.Warn("an API call failed", "operation", operation, "error", err)
 		p.Detail = contain.ErrPanic.Error()

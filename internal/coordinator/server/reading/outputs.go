@@ -81,7 +81,7 @@ type OutputInput struct {
 	TransferInput
 	Signature string         `query:"signature" doc:"From a download link, in place of a token."`
 	Version   int64          `query:"version" minimum:"1" doc:"The output as it was when the WARC had this length."`
-	AsOf      string         `query:"as_of" maxLength:"2000" doc:"For a report, from its Content-Location: the skips and seeds that it showed then."`
+	AsOf      string         `query:"as_of" maxLength:"2000" doc:"From Content-Location. For a report: the skips and seeds that it showed then. For an import: the crawls in which its originals were looked up."`
 	Originals httpapi.Choice `query:"originals" doc:"Has a WARC, WACZ or CDXJ stand alone: with the records of the crawls that this one retries before its own, and after them the originals of its revisits and the embeds that it has left to earlier runs. It is the default only for a retry's WACZ."`
 	Retried   bool           `query:"retried" doc:"For a WACZ or CDXJ that is replayed together with a retry: its index leaves out the responses that were cut short or have an error that may pass."`
 	Text      bool           `query:"text" doc:"For a WACZ: its list of pages has their text, which a viewer can search."`
@@ -119,8 +119,11 @@ func (s *Service) openOutput(ctx context.Context, c export.Crawl, format export.
 	giveUp := in.giveUp()
 	tag := strings.SplitN(strings.Trim(in.IfRange, `"`), "-", 3)
 	c.Streams, c.Resumes = in.wantsAll, strings.Trim(in.IfRange, `"`)
+	if format != export.FormatReport {
+		c.Edition = in.AsOf
+	}
 	then := c
-	if in.AsOf != "" {
+	if in.AsOf != "" && format == export.FormatReport {
 		var ok bool
 		if then, ok = c.AsOf(in.AsOf); !ok {
 			return nil, archive.ErrNoVersion
@@ -151,15 +154,13 @@ func (s *Service) downloadOutput(ctx context.Context, caller httpapi.Caller, o o
 		}
 	}
 	out, err := s.openOutput(ctx, c, o.format, in)
-	again := func(r *http.Request, version int64) string { return atVersion(*r.URL, version, in.AsOf) }
-	return s.send(out, err, &in.TransferInput, again, func(w http.ResponseWriter, r *http.Request) {
+	return s.send(out, err, &in.TransferInput, func(w http.ResponseWriter, r *http.Request) {
 		attach(w, o.mediaType, s.stemOf(r, caller, c.ID)+o.extension)
-		w.Header().Set("Content-Location", atVersion(*r.URL, out.Version, out.AsOf))
 	})
 }
 
-// send answers with an output, or with the error of opening it. While that is pending, again says where to ask. Otherwise describe adds headers.
-func (s *Service) send(out *export.Output, err error, in *TransferInput, again func(_ *http.Request, version int64) string, describe http.HandlerFunc) (*huma.StreamResponse, error) {
+// send answers with an output, or with the error of opening it. Unless that is pending, describe adds headers.
+func (s *Service) send(out *export.Output, err error, in *TransferInput, describe http.HandlerFunc) (*huma.StreamResponse, error) {
 	// Whoever wants all of a large output gets it at once, without being told its length.
 	streams := false
 	if err == nil && in.wantsAll {
@@ -173,13 +174,14 @@ func (s *Service) send(out *export.Output, err error, in *TransferInput, again f
 	}
 	if pending, ok := errors.AsType[*export.Pending](err); ok {
 		return stream(func(w http.ResponseWriter, r *http.Request) {
-			w.Header().Set("Location", again(r, pending.Version))
+			w.Header().Set("Location", atVersion(*r.URL, pending.Version, pending.AsOf))
 			writeJSON(w, http.StatusAccepted, pending)
 		}), nil
 	}
 	return stream(func(w http.ResponseWriter, r *http.Request) {
 		defer out.Close()
 		describe(w, r)
+		w.Header().Set("Content-Location", atVersion(*r.URL, out.Version, out.AsOf))
 		if !streams {
 			s.serve(w, r, out, out.Size, out.Tag)
 			return
@@ -195,7 +197,9 @@ func atVersion(u url.URL, version int64, asOf string) string {
 	if asOf != "" {
 		query.Set("as_of", asOf)
 	}
-	query.Set("version", strconv.FormatInt(version, 10))
+	if version != 0 { // A collection has none.
+		query.Set("version", strconv.FormatInt(version, 10))
+	}
 	return u.EscapedPath() + "?" + query.Encode()
 }
 
@@ -265,6 +269,12 @@ func (s *Service) createDownloadLink(ctx context.Context, caller httpapi.Caller,
 	}
 	if in.Format == string(export.FormatReport) {
 		link += "&as_of=" + c.Now()
+	} else if c.Collection != nil && (c.Originals != nil || in.Format == string(export.FormatText)) {
+		edition, err := s.cfg.Exports.EditionOfImport(ctx, c)
+		if err != nil {
+			return nil, err
+		}
+		link += "&as_of=" + edition
 	}
 	if c.HasMore() || in.Originals.Sent && !in.Originals.Value {
 		link += fmt.Sprint("&originals=", c.HasMore())
