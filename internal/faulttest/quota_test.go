@@ -15,6 +15,17 @@ import (
 
 // The bound is that of docs/limits.md.
 func TestATenantPassesItsQuotaByThreeSecondsOfFetchingAtMost(t *testing.T) {
+	passQuota(t, func(*run) {})
+}
+
+func TestAnOutageLetsNoTenantPassItsQuota(t *testing.T) {
+	passQuota(t, func(r *run) {
+		r.during("the store is away", func() { r.endure(40*second, failStore(func(string) bool { return true })) })
+	})
+}
+
+// passQuota has a busy crawl pass its tenant's quota, with something else beginning at its start.
+func passQuota(t *testing.T, meanwhile func(*run)) {
 	t.Parallel()
 	forSeeds(t, seeds(t)/4, func(r *run) { r.users = nil }, func(r *run, d *dice) {
 		r.restartWorkers(64 << 20)                  // A frontier in the store would count too.
@@ -28,6 +39,7 @@ func TestATenantPassesItsQuotaByThreeSecondsOfFetchingAtMost(t *testing.T) {
 		u.id = must(insist(r.cluster, func(ctx context.Context, b *server.Server) (api.Crawl, error) {
 			return b.Crawls.CreateCrawl(ctx, u.caller(), u.spec, "key")
 		})).ID
+		meanwhile(r)
 		r.sleep(60 * second)
 
 		got := must(insist(r.cluster, u.status))

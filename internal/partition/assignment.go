@@ -20,6 +20,7 @@ type assignment struct {
 	allowance      Allowance
 	specBytes      int
 	owner          *wire.Owner
+	quotaShare     int64 // as in wire.CommitResult; each commit renews it
 	seedRoutes     crawl.SeedRoutes
 	lists          []*wire.SeedListRef
 	addedSeeds     []string
@@ -78,7 +79,7 @@ func (p *Partition) applyAssignment(a *wire.Assignment) error {
 	p.cfg.Memory.SetWeight(spec.Weight, int(a.Owner.GetTotalWeight()))
 	p.version, p.run, p.spec, p.lists, p.terms = a.Version, a.Run, spec, a.Lists, terms
 	p.owner, p.permits.exclusions.steps = a.Owner, stepsPerVisit
-	p.seedRoutes = spec.SeedRoutes()
+	p.seedRoutes, p.quotaShare = spec.SeedRoutes(), a.QuotaShare
 	p.allowance.follow(limitsOf(&spec), p.isDivided())
 	return nil
 }

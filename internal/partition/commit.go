@@ -40,6 +40,7 @@ type PendingCommit struct {
 	outbox    []*wire.Batch
 	frontier  *frontier.PendingCommit // nil if the position stays
 	keep      int                     // pieces of the log
+	landed    bool                    // the partition's mu guards it
 	written
 }
 
@@ -296,6 +297,10 @@ func (p *Partition) Committed(now time.Time, c *PendingCommit, result *wire.Comm
 	l.committed(now, c, result)
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.commitLog.fillsQuotaShare() {
+		p.cfg.Wake()
+	}
+	c.landed, p.commitLog.isOverdue, p.quotaShare = true, false, result.GetQuotaShare()
 	if c.commit.Position != nil {
 		p.committed = c.commit.Position
 		p.departure.commits.landed(now)

@@ -78,7 +78,7 @@ func (p *Partition) connect() {
 	}
 	p.commitLog.commitLogNeeds = commitLogNeeds{
 		common: &p.common, durables: durables,
-		closed: &p.departure.closed, exclusions: &p.permits.exclusions, failureBytes: &p.tally.failureBytes, queue: &p.hosts.queue,
+		closed: &p.departure.closed, exclusions: &p.permits.exclusions, failureBytes: &p.tally.failureBytes, limits: &p.budget.limits, queue: &p.hosts.queue,
 		renders: p.intake.renders, robots: p.permits.robots, unrecorded: &p.triage.unrecorded,
 		budget: &p.budget, hosts: &p.hosts,
 	}

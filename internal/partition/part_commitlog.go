@@ -21,6 +21,7 @@ type commitLog struct {
 	state         *memory.Charge              // see chargeState
 	logBytes      int64                       // the memory that the log took at the last commit
 	awaitsSealing bool                        // too many spans are not yet in sealed files
+	isOverdue     bool                        // see NoteOverdue
 	demand        atomic.Pointer[wire.Demand] // the latest that Demand measured
 }
 
@@ -31,6 +32,7 @@ type commitLogNeeds struct {
 	closed       *bool            // owned by departure
 	exclusions   *exclusions      // owned by permits
 	failureBytes *int64           // owned by tally
+	limits       *limits          // owned by budget
 	queue        *queue           // owned by hosts
 	renders      *rendering.Queue // owned by intake
 	robots       *robotstxt.Cache // owned by permits

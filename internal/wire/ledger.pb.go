@@ -1032,6 +1032,7 @@ type Assignment struct {
 	Inherited      bool                   `protobuf:"varint,51,opt,name=inherited,proto3" json:"inherited,omitempty"`                                // its token is of an earlier epoch, so only a holder that has it already may use it
 	StandbyAddress string                 `protobuf:"bytes,60,opt,name=standby_address,json=standbyAddress,proto3" json:"standby_address,omitempty"` // of the head's standby
 	BackedUp       bool                   `protobuf:"varint,70,opt,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`                  // as in CommitResult
+	QuotaShare     int64                  `protobuf:"varint,80,opt,name=quota_share,json=quotaShare,proto3" json:"quota_share,omitempty"`            // likewise
 	// In a divided crawl:
 	Parts         []*PartRange `protobuf:"bytes,270,rep,name=parts,proto3" json:"parts,omitempty"`                                    // all of them, in the order of their numbers
 	LimitVersion  int64        `protobuf:"varint,271,opt,name=limit_version,json=limitVersion,proto3" json:"limit_version,omitempty"` // as in CrawlRecord
@@ -1160,6 +1161,13 @@ func (x *Assignment) GetBackedUp() bool {
 		return x.BackedUp
 	}
 	return false
+}
+
+func (x *Assignment) GetQuotaShare() int64 {
+	if x != nil {
+		return x.QuotaShare
+	}
+	return 0
 }
 
 func (x *Assignment) GetParts() []*PartRange {
@@ -1647,8 +1655,10 @@ type CommitResult struct {
 	Convened       bool   `protobuf:"varint,7,opt,name=convened,proto3" json:"convened,omitempty"`
 	StandbyAddress string `protobuf:"bytes,20,opt,name=standby_address,json=standbyAddress,proto3" json:"standby_address,omitempty"` // of the head's standby
 	BackedUp       bool   `protobuf:"varint,70,opt,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`                  // the store has the crawl, so a restore would know of its folder
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// How much the partition may gather while its commits are overdue, so that its tenant stays within max_bytes. Zero means no bound.
+	QuotaShare    int64 `protobuf:"varint,80,opt,name=quota_share,json=quotaShare,proto3" json:"quota_share,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitResult) Reset() {
@@ -1742,6 +1752,13 @@ func (x *CommitResult) GetBackedUp() bool {
 		return x.BackedUp
 	}
 	return false
+}
+
+func (x *CommitResult) GetQuotaShare() int64 {
+	if x != nil {
+		return x.QuotaShare
+	}
+	return 0
 }
 
 // Recollections are of crawls at one backed-up revision of one raft group. In a request they have only their first two fields.
@@ -1980,7 +1997,7 @@ const file_ledger_proto_rawDesc = "" +
 	"WatchReply\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12/\n" +
 	"\achanged\x18\x02 \x03(\v2\x15.fairshare.AssignmentR\achanged\x12\x18\n" +
-	"\aremoved\x18\x03 \x03(\tR\aremoved\"\xaa\x04\n" +
+	"\aremoved\x18\x03 \x03(\tR\aremoved\"\xcb\x04\n" +
 	"\n" +
 	"Assignment\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x18\n" +
@@ -1995,7 +2012,9 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05epoch\x182 \x01(\x03R\x05epoch\x12\x1c\n" +
 	"\tinherited\x183 \x01(\bR\tinherited\x12'\n" +
 	"\x0fstandby_address\x18< \x01(\tR\x0estandbyAddress\x12\x1b\n" +
-	"\tbacked_up\x18F \x01(\bR\bbackedUp\x12+\n" +
+	"\tbacked_up\x18F \x01(\bR\bbackedUp\x12\x1f\n" +
+	"\vquota_share\x18P \x01(\x03R\n" +
+	"quotaShare\x12+\n" +
 	"\x05parts\x18\x8e\x02 \x03(\v2\x14.fairshare.PartRangeR\x05parts\x12$\n" +
 	"\rlimit_version\x18\x8f\x02 \x01(\x03R\flimitVersion\x12\x1c\n" +
 	"\tmay_split\x18\x90\x02 \x01(\bR\bmaySplit\x12 \n" +
@@ -2039,7 +2058,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\rlimit_version\x18\x8e\x02 \x01(\x03R\flimitVersion\x12\"\n" +
 	"\fsealed_bytes\x18\x8f\x02 \x01(\x03R\vsealedBytes\"@\n" +
 	"\vCommitReply\x121\n" +
-	"\aresults\x18\x01 \x03(\v2\x17.fairshare.CommitResultR\aresults\"\x94\x02\n" +
+	"\aresults\x18\x01 \x03(\v2\x17.fairshare.CommitResultR\aresults\"\xb5\x02\n" +
 	"\fCommitResult\x12\x1a\n" +
 	"\brejected\x18\x01 \x01(\bR\brejected\x12\x10\n" +
 	"\x03why\x18\x02 \x01(\tR\x03why\x12!\n" +
@@ -2049,7 +2068,9 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05again\x18\x06 \x01(\bR\x05again\x12\x1a\n" +
 	"\bconvened\x18\a \x01(\bR\bconvened\x12'\n" +
 	"\x0fstandby_address\x18\x14 \x01(\tR\x0estandbyAddress\x12\x1b\n" +
-	"\tbacked_up\x18F \x01(\bR\bbackedUp\"t\n" +
+	"\tbacked_up\x18F \x01(\bR\bbackedUp\x12\x1f\n" +
+	"\vquota_share\x18P \x01(\x03R\n" +
+	"quotaShare\"t\n" +
 	"\rRecollections\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x1c\n" +
 	"\twitnessed\x18\x02 \x01(\x03R\twitnessed\x12/\n" +

@@ -92,7 +92,7 @@ func (s *Workers) commit(t *Tx, lease *leaseState, commit *wire.Commit) *wire.Co
 	if advances || head.Standby != c.head.Standby || head.SealedBytes != c.head.SealedBytes {
 		t.put(keyHead+c.id, head)
 	}
-	return &wire.CommitResult{SealedBytes: head.SealedBytes, Gaps: head.Gaps, StandbyAddress: s.standbyAddress(head)}
+	return &wire.CommitResult{SealedBytes: head.SealedBytes, Gaps: head.Gaps, StandbyAddress: s.standbyAddress(head), QuotaShare: s.storage.quotaShare(c.record.Tenant)}
 }
 
 // samePosition recognises the repeat of a commit that has landed.

@@ -189,6 +189,17 @@ func (s *Storage) checkRoom(t *Tx, tenant string, more int64) error {
 	return nil
 }
 
+// quotaShare returns one partition's share of what a tenant's max_bytes leaves, or zero if the tenant has none.
+// The room is divided among all crawls that the tenant may run, since a holder hears of none that starts while its commits fail.
+func (s *Storage) quotaShare(tenant string) int64 {
+	limits := s.accounts.tenants[tenant].GetLimits()
+	if limits == nil || limits.MaxBytes == nil {
+		return 0
+	}
+	crawls := max(SafeRunning, limits.GetMaxRunning(), int64(s.crawls.count(tenant, crawl.Running)))
+	return max(1, (*limits.MaxBytes-s.stored[tenant])/crawls)
+}
+
 // roomToDivide returns that of which each tenant may have an equal part, while the store holds so many bytes.
 func (s *Storage) roomToDivide(t *Tx, held int64) int64 {
 	capacity := t.env.StoreCapacity

@@ -62,6 +62,7 @@ func (h *holder) commit(p *partition.Partition, pending *partition.PendingCommit
 	} else {
 		defer time.AfterFunc(copyIfLate, h.standby.Send).Stop()
 	}
+	defer time.AfterFunc(partition.OverdueAfter, func() { p.NoteOverdue(pending) }).Stop()
 	hopeless := func(err error) bool {
 		return partition.Damaged(err) || errors.Is(err, frontier.ErrLost) || errors.Is(err, frontier.ErrPanic)
 	}
