@@ -465,3 +465,17 @@ func TestATableIsWholeAlthoughARestoreHasUndoneItsFirstSteps(t *testing.T) {
 		}
 	})
 }
+
+func TestARepeatThatHasWaitedForACancelHasTheFinalCounts(t *testing.T) {
+	simulateOutage(t, func(o *outage) {
+		submit := step{call: "POST /v1/crawls " + someCrawl}
+		id := o.take(submit).body.(map[string]any)["id"].(string)
+		o.objects.SetHook(func(storetest.Call) storetest.Fault { return storetest.Fault{Delay: 800 * time.Millisecond} })
+		o.commitOnePage(id)
+		o.tasks.Go(func() { o.take(step{call: "POST /v1/crawls/" + id + "/cancel"}) })
+		time.Sleep(50 * time.Millisecond)
+		if got := fmt.Sprint(o.take(submit)); !strings.Contains(got, "state:cancelled") || !strings.Contains(got, "saved:1") {
+			t.Errorf("the repeat got %s", got)
+		}
+	})
+}

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"reflect"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -136,19 +137,14 @@ func (router *Router) confirmSuccess(ctx context.Context, admitted admission, ca
 	if !hasBody {
 		return nil
 	}
-	if err := router.recount(ctx, caller, out); err != nil {
-		return err
-	}
-	var shown rules.Shown
+	var err error
 	switch _, body := answer.PathAndBody(); body := body.(type) {
 	case api.Token, api.Credentials, api.SeedList, api.SiteImport: // No later change alters these.
-		return nil
 	case api.Crawl:
-		shown = rules.Shown{Tenant: body.Tenant, Subjects: []rules.Subject{{Topic: rules.TopicCrawls, Name: body.ID}}}
+		err = router.confirmCrawl(ctx, caller, body, out, began)
 	default:
-		shown = admitted.shown()
+		err = router.cfg.Ledger.ConfirmShown(ctx, caller.Call, admitted.shown(), began)
 	}
-	err := router.cfg.Ledger.ConfirmShown(ctx, caller.Call, shown, began)
 	if errors.Is(err, ledger.ErrUnconfirmed) {
 		return newPartial(answer, admitted.url, status)
 	}
@@ -170,18 +166,22 @@ func (router *Router) doubtRefusal(ctx context.Context, call *ledger.Call, noted
 	return doubt
 }
 
-// recount describes a cancelled crawl again once the store has its last pages, since its user takes those counts for final.
-func (router *Router) recount(ctx context.Context, caller Caller, out any) error {
-	answer, ok := out.(*Reply[api.Crawl])
-	if !ok || answer.Body.State != crawl.Cancelled {
-		return nil
+// confirmCrawl waits for the changes to the crawl that is the Body of out. If that is cancelled, it is
+// described again once the store has its last pages, since its user takes those counts for final.
+func (router *Router) confirmCrawl(ctx context.Context, caller Caller, c api.Crawl, out any, began time.Time) error {
+	shown := rules.Shown{Tenant: c.Tenant, Subjects: []rules.Subject{{Topic: rules.TopicCrawls, Name: c.ID}}}
+	if err := router.cfg.Ledger.ConfirmShown(ctx, caller.Call, shown, began); err != nil || c.State != crawl.Cancelled {
+		return err
 	}
-	final, err := router.cfg.Crawls.Crawl(ctx, caller, answer.Body.ID)
+	final, err := router.cfg.Crawls.Crawl(ctx, caller, c.ID)
 	if errors.Is(err, ledger.ErrNotFound) { // It has been deleted meanwhile.
 		return nil
+	} else if err != nil {
+		return err
 	}
-	answer.Body = final
-	return err
+	final.SeedNotes = c.SeedNotes
+	reflect.ValueOf(out).Elem().FieldByName("Body").Set(reflect.ValueOf(final))
+	return router.cfg.Ledger.ConfirmShown(ctx, caller.Call, shown, began)
 }
 
 // An unconfirmed is the answer to a change that is in force, and that the store lacks.
