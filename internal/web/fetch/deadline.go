@@ -36,6 +36,8 @@ type timedReader struct {
 	heard    time.Time // when the latest of those came
 	suspect  int64     // an end before so many bytes may be due to our holding the reading back
 
+	toll *toll
+
 	samples bool          // see Request.SampleLive
 	sample  time.Duration // after which the response counts as live, or zero
 	unsure  *Exchange     // whose body may yet show that it is a file
@@ -76,21 +78,34 @@ func (r *timedReader) Read(p []byte) (int, error) {
 	n, err := r.stream.Read(p)
 	if n > 0 {
 		r.received, r.heard = r.received+int64(n), time.Now()
+		r.toll.noteRead(n)
 	}
 	return n, err
 }
 
-// metered returns a function that asks m for room on the disk. That wait is our own
-// doing, so it does not count against the site, and never truncates a page.
+// metered returns a function that asks m for room on the disk.
 func (r *timedReader) metered(ctx context.Context, m Meter) func(size int64) error {
 	return func(size int64) error {
+		defer r.excuse(time.Now())
+		return m.Grow(ctx, size)
+	}
+}
+
+// paying returns a toll that is paid to a Request's Pay.
+func (r *timedReader) paying(pay func(time.Duration)) *toll {
+	return &toll{pay: func(cpu time.Duration) {
 		start := time.Now()
-		err := m.Grow(ctx, size)
-		held := time.Since(start)
-		if r.began = r.began.Add(held); held > harmlessHold {
-			r.suspect = r.received + bufferedBytes
-		}
-		return err
+		pay(cpu)
+		r.excuse(start)
+		_ = r.stream.SetReadDeadline(r.deadline()) // A read of many frames may be under way.
+	}}
+}
+
+// excuse ends a wait that was our own doing. That does not count against the site, and never truncates a page.
+func (r *timedReader) excuse(since time.Time) {
+	held := time.Since(since)
+	if r.began = r.began.Add(held); held > harmlessHold {
+		r.suspect = r.received + bufferedBytes
 	}
 }
 

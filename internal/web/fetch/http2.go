@@ -39,8 +39,8 @@ var errGoneBefore = errors.New("HTTP/2: the site ended the connection before the
 // Read then gives the response, and io.EOF only if the site has said that it is whole.
 type http2Conn struct {
 	net.Conn
-	in     *bufio.Reader // only to peek, since TLS has a buffer
-	out    bytes.Buffer  // frames that have yet to be sent
+	source frameSource
+	out    bytes.Buffer // frames that have yet to be sent
 	frames *http2.Framer
 
 	window, newWindow int // how much may be sent on the connection, and on a new stream
@@ -58,9 +58,31 @@ type http2Stream struct {
 	hasHead, ended     bool
 }
 
+// A frameSource is what the framer reads. That takes all CONTINUATION frames of a head in one call, so only its reads show them.
+type frameSource struct {
+	in      *bufio.Reader // only to peek, since TLS has a buffer
+	toll    *toll         // of the open request
+	headers int           // about how many frames the present call has begun
+}
+
+var errIdleFrames = errors.New("HTTP/2: too many frames without content")
+
+func (s *frameSource) Read(p []byte) (int, error) {
+	if len(p) == frameHeaderBytes {
+		s.headers++
+	}
+	if s.headers > maxIdleFrames {
+		return 0, errIdleFrames
+	}
+	n, err := s.in.Read(p)
+	s.toll.noteRead(n)
+	return n, err
+}
+
 func newHTTP2Conn(secure net.Conn) *http2Conn {
-	c := &http2Conn{Conn: secure, in: bufio.NewReaderSize(secure, frameHeaderBytes), window: firstWindow, newWindow: firstWindow}
-	c.frames = http2.NewFramer(&c.out, c.in)
+	c := &http2Conn{Conn: secure, window: firstWindow, newWindow: firstWindow}
+	c.source.in = bufio.NewReaderSize(secure, frameHeaderBytes)
+	c.frames = http2.NewFramer(&c.out, &c.source)
 	c.frames.ReadMetaHeaders, c.frames.MaxHeaderListSize = hpack.NewDecoder(tableBytes, nil), maxHeadBytes
 	c.frames.SetMaxReadFrameSize(frameBytes)
 	c.frames.SetReuseFrames()
@@ -137,7 +159,9 @@ func (c *http2Conn) Read(p []byte) (int, error) {
 		if s.ended {
 			return 0, io.EOF
 		} else if frames == maxIdleFrames {
-			return 0, errors.New("HTTP/2: too many frames without content")
+			return 0, errIdleFrames
+		} else if c.out.Len() > 0 {
+			c.source.toll.add(replyCPU)
 		}
 		if err := c.flush(); err != nil {
 			return 0, err
@@ -157,7 +181,7 @@ func (c *http2Conn) Read(p []byte) (int, error) {
 func (c *http2Conn) isQuiet() bool {
 	c.stream.unread = nil
 	for range maxIdleFrames {
-		if _, err := c.in.Peek(1); err != nil {
+		if _, err := c.source.in.Peek(1); err != nil {
 			return isTimeout(err) && !c.goingAway && c.stream.id < 1<<30
 		} else if c.readFrame() != nil {
 			break
@@ -167,6 +191,7 @@ func (c *http2Conn) isQuiet() bool {
 }
 
 func (c *http2Conn) readFrame() error {
+	c.source.headers = 0
 	frame, err := c.frames.ReadFrame()
 	if err != nil {
 		return err
