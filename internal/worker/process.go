@@ -66,7 +66,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer poller.Close()
 	network := rpc.NewPool(security)
 	defer network.Close()
-	pdfs := pdftext.NewReader()
+	pdfs := pdftext.NewReader(cfg.MemoryBytes / pdfParts)
 	defer pdfs.Close()
 
 	server := security.NewServer()
@@ -91,6 +91,7 @@ func Run(ctx context.Context, cfg Config) error {
 	w.coordinators.Accuse(ctx, &wire.AccuseRequest{Crawls: evidence.Suspects}) // before it can be given them again
 	go server.Serve(port)                                                      // it ends with Stop, and borrowers cope if it ends sooner
 	defer server.Stop()
+	go makeRoomFor(life, pdfs.Resident, w.resources.Memory, heapLimit(cfg.MemoryBytes))
 	go driveBrake(life, w.resources.Brake, cfg.Log)
 	w.Serve(life, ctx.Done())
 	return nil

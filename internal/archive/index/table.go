@@ -27,8 +27,8 @@ const (
 	leastChildren = 4
 	// leafMark ends each leaf. It reads as a row without a key, which no other block has (tall.go).
 	leafMark = 0
-	// aheadBlocks is the most that a scan reads at once.
-	aheadBlocks = 32
+	// A scan reads at most aheadBlocks at once, and beyond the first of them no more than aheadBytes. A block may be as large as a row.
+	aheadBlocks, aheadBytes = 32, 1 << 20
 )
 
 // A Writer stores one table. It holds about pack.SpanBytes at a time.
@@ -283,7 +283,7 @@ func (s *walk) readAhead(leaves []Row) (n int, more bool) {
 		if s.backward {
 			first, second = next, all
 		}
-		if !pack.Adjoin(first, second) {
+		if !pack.Adjoin(first, second) || all.Length+next.Length > aheadBytes {
 			break
 		}
 		all, refs = pack.JoinRefs(first, second), append(refs, next)

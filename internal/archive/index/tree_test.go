@@ -124,3 +124,37 @@ func FuzzBlock(f *testing.F) {
 		}
 	})
 }
+
+func TestAMergeOfLargeRowsHoldsFewOfThem(t *testing.T) {
+	const rowBytes = 300 << 10
+	random, s := rand.NewChaCha8([32]byte{}), storetest.New()
+	var sources []Rows
+	for table := range 2 {
+		var rows []Row
+		for i := range int64(40) {
+			value := make([]byte, rowBytes)
+			random.Read(value)
+			rows = append(rows, Row{NumberKey(ByOffset, 2*i+int64(table)), string(value)})
+		}
+		root, err := NewWriter(t.Context(), s, fmt.Sprint("table", table), atOnce).Write(From(rows, ByOffset))
+		if err != nil {
+			t.Fatal(err)
+		}
+		sources = append(sources, NewReader(s, lru.New(0)).Rows(t.Context(), root, ByOffset))
+	}
+	s.SetHook(func(c storetest.Call) (none storetest.Fault) {
+		if c.Size > aheadBytes {
+			t.Errorf("it reads %d bytes at once", c.Size)
+		}
+		return none
+	})
+	merged := 0
+	for rows, err := range Merge(sources...) {
+		if merged += len(rows); err != nil || Bytes(rows) > stepBytes+2*rowBytes {
+			t.Fatalf("a step has %d bytes: %v", Bytes(rows), err)
+		}
+	}
+	if merged != 80 {
+		t.Errorf("it merged %d rows", merged)
+	}
+}

@@ -131,7 +131,7 @@ func TestAPartMatchesWhatCascadiaDoes(t *testing.T) {
 
 func TestAPDFOverTheLimitIsCut(t *testing.T) {
 	long.Only(t)
-	pdfs := pdftext.NewReader()
+	pdfs := pdftext.NewReader(pdftext.MostMemory)
 	defer pdfs.Close()
 	for size, want := range map[int]bool{100: false, pdftext.MaxBytes: true} {
 		response := strings.NewReader("HTTP/1.1 200 OK\r\n\r\n%PDF-1.4\n%" + strings.Repeat("x", size))

@@ -7,6 +7,7 @@ import (
 	"net/rpc"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"strings"
 	"sync"
 	"time"
@@ -24,13 +25,7 @@ import (
 // childName is the first argument of a program that is to be the child. So any program that can make a Reader can also be its child.
 const childName = "fairshare-pdftext"
 
-const (
-	// memoryBytes is the most that PDFium gets for one PDF.
-	memoryBytes   = 256 << 20
-	wasmPageBytes = 64 << 10
-
-	maxTitleBytes = 512
-)
+const maxTitleBytes = 512
 
 func init() {
 	if os.Args[0] != childName {
@@ -47,7 +42,8 @@ func serve() error {
 	// If Linux runs out of memory, it ends this process before the parent.
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0)
 	server := rpc.NewServer()
-	err := server.RegisterName("Engine", engine{sync.OnceValues(compile)})
+	memories := newMemories()
+	err := server.RegisterName("Engine", engine{sync.OnceValues(func() (pdfium.Pool, error) { return compile(memories) }), memories})
 	if err == nil {
 		server.ServeConn(pipes{os.Stdin, os.Stdout})
 	}
@@ -55,13 +51,15 @@ func serve() error {
 }
 
 // compile takes seconds of CPU and hundreds of MiB, which a child that gets only pages need not spend.
-func compile() (pdfium.Pool, error) {
+func compile(memories *memories) (pdfium.Pool, error) {
+	defer debug.FreeOSMemory()
+	ctx := experimental.WithMemoryAllocator(context.Background(), memories)
 	return webassembly.Init(webassembly.Config{
-		Context: experimental.WithCompilationWorkers(context.Background(), min(lanes, runtime.GOMAXPROCS(0))),
+		Context: experimental.WithCompilationWorkers(ctx, min(lanes, runtime.GOMAXPROCS(0))),
 		// An instance that is being killed may still count.
 		MaxTotal: 2 * lanes, FSConfig: wazero.NewFSConfig(), Stdout: io.Discard, Stderr: io.Discard,
 		RuntimeConfig: wazero.NewRuntimeConfig().WithCoreFeatures(api.CoreFeaturesV2 | experimental.CoreFeaturesExceptionHandling).
-			WithMemoryLimitPages(memoryBytes / wasmPageBytes).WithCloseOnContextDone(true),
+			WithCloseOnContextDone(true),
 	})
 }
 
@@ -71,11 +69,15 @@ type Request struct {
 	// IsPage says that the content is no PDF, and is for links.Text.
 	IsPage      bool
 	ContentType string
-	TimeLimit   time.Duration // set by the Reader
+
+	// The Reader sets these.
+	TimeLimit   time.Duration
+	MemoryLimit int
 }
 
 type engine struct {
-	pool func() (pdfium.Pool, error)
+	pool     func() (pdfium.Pool, error)
+	memories *memories
 }
 
 // Read fails only for reasons that are not the PDF's.
@@ -92,10 +94,15 @@ func (e engine) Read(request Request, doc *Document) (err error) {
 		doc.Title, doc.Text = links.Text(request.Content, request.ContentType)
 		return nil
 	}
-	instance, err := pool.GetInstance(time.Minute)
+	var instance pdfium.Pdfium
+	memory, err := e.memories.with(request.MemoryLimit, func() (err error) {
+		instance, err = pool.GetInstance(time.Minute)
+		return err
+	})
 	if err != nil {
 		return err
 	}
+	defer memory.release()
 	var text strings.Builder
 	done, killed := make(chan struct{}), make(chan struct{})
 	go func() { // A busy machine takes longer, and gives the same text.
@@ -105,7 +112,7 @@ func (e engine) Read(request Request, doc *Document) (err error) {
 	}()
 	defer func() {
 		_ = recover() // The library may panic once its instance has been killed.
-		doc.Text, doc.IsCut = text.String(), spent() >= request.TimeLimit
+		doc.Text, doc.IsCut = text.String(), spent() >= request.TimeLimit || memory.isExhausted
 		close(done)
 		<-killed
 	}()

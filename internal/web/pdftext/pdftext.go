@@ -42,28 +42,46 @@ func IsPDF(content []byte) bool {
 // A Document is what a PDF says. Its lines and spaces are as PDFium gives them.
 type Document struct {
 	Title, Text string
-	IsCut       bool          // Its time ran out.
+	IsCut       bool          // Its time or its memory ran out.
 	CPU         time.Duration // that it took
 }
 
 // A Reader starts its child with the first PDF, and another if that child has ended. It is safe for concurrent use.
 type Reader struct {
-	timeLimit time.Duration
-	lanes     *semaphore.Weighted
+	timeLimit   time.Duration
+	memoryLimit int
+	lanes       *semaphore.Weighted
 
 	mu    sync.Mutex
 	busy  map[string]chan struct{} // by tenant; closed when its PDF is done
 	child *child                   // or nil
 }
 
-// NewReader returns a Reader, which must be closed.
-func NewReader() *Reader {
-	return &Reader{timeLimit: timeLimit, lanes: semaphore.NewWeighted(lanes), busy: map[string]chan struct{}{}}
+// NewReader returns a Reader, which must be closed. PDFium gets about so much memory for one PDF.
+func NewReader(memoryBytes int64) *Reader {
+	return &Reader{
+		timeLimit: timeLimit, memoryLimit: int(min(max(memoryBytes, usualMemory), MostMemory)),
+		lanes: semaphore.NewWeighted(lanes), busy: map[string]chan struct{}{},
+	}
+}
+
+// Resident returns how much memory the child has now. It is zero if there is none, or if the system does not tell.
+func (r *Reader) Resident() int64 {
+	r.mu.Lock()
+	c := r.child
+	r.mu.Unlock()
+	if c == nil {
+		return 0
+	}
+	var size, resident, shared int64
+	pages, _ := os.ReadFile(fmt.Sprintf("/proc/%d/statm", c.process.Process.Pid))
+	_, _ = fmt.Sscan(string(pages), &size, &resident, &shared) // The shared ones are the program, which the parent has too.
+	return (resident - shared) * int64(os.Getpagesize())
 }
 
 // Read finds nothing in a PDF that is broken, too large, or locked with a password. It fails only if the context or the child ends.
 func (r *Reader) Read(ctx context.Context, tenant string, request Request) (Document, error) {
-	if request.TimeLimit = r.timeLimit; len(request.Content) > MaxBytes {
+	if request.TimeLimit, request.MemoryLimit = r.timeLimit, r.memoryLimit; len(request.Content) > MaxBytes {
 		return Document{}, nil
 	}
 	leave, err := r.enter(ctx, tenant)

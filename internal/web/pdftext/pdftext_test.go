@@ -34,7 +34,7 @@ func TestAHostilePDFCostsOnlyItsOwnTenant(t *testing.T) {
 	if os.Getenv("FAIRSHARE_TEST_LONG") == "" || testing.Short() {
 		t.Skip("set FAIRSHARE_TEST_LONG=1")
 	}
-	r := NewReader()
+	r := NewReader(64 << 20)
 	defer r.Close()
 	good := pdfOf("BT /F 12 Tf 50 700 Td (The river rose) Tj ET")
 	readGood := func() {
@@ -48,7 +48,7 @@ func TestAHostilePDFCostsOnlyItsOwnTenant(t *testing.T) {
 	bomb := pdfOf(many, many, many, many, many, many, "0 0 1 1 re f") // a million million rectangles
 	for name, limit := range map[string]time.Duration{"time": 50 * time.Millisecond, "memory": time.Minute} {
 		r.timeLimit = limit
-		if doc, err := r.Read(t.Context(), "vandal", Request{Content: bomb}); err != nil || strings.TrimSpace(doc.Text) != "" || name == "time" && (!doc.IsCut || doc.CPU < limit) {
+		if doc, err := r.Read(t.Context(), "vandal", Request{Content: bomb}); err != nil || strings.TrimSpace(doc.Text) != "" || !doc.IsCut || name == "time" && doc.CPU < limit {
 			t.Errorf("past the limit of %s, a PDF gives %+v and %v", name, doc, err)
 		}
 	}
@@ -78,7 +78,7 @@ func TestAHostilePDFCostsOnlyItsOwnTenant(t *testing.T) {
 }
 
 func TestAPageIsReadWithoutCompilingPDFium(t *testing.T) {
-	e := engine{func() (pdfium.Pool, error) { return nil, errors.New("PDFium was asked for") }}
+	e := engine{pool: func() (pdfium.Pool, error) { return nil, errors.New("PDFium was asked for") }}
 	var doc Document
 	if err := e.Read(Request{Content: []byte("<title>One</title>two"), IsPage: true, ContentType: "text/html"}, &doc); err != nil || doc.Title != "One" {
 		t.Errorf("it read %+v: %v", doc, err)
