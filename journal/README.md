@@ -302,6 +302,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 355 | [Slow downloads and imports](355-slow-downloads-and-imports.md) |
 | 358 | [Usage by month](358-usage-by-month.md) |
 | 359 | [The audit trail](359-the-audit-trail.md) |
+| 443 | [Frames, rows and PDFs count by what they take](443-bytes-and-not-items.md) |
 | 440 | [Any key makes a low tree, and tall tables are read whole](440-tall-tables.md) |
 | 441 | [A panic fails only its own work](441-containing-panics.md) |
 | 442 | [A replica outlasts its deleted keys](442-deleted-keys-in-a-replica.md) |

@@ -34,12 +34,12 @@ var errUnsealed = errors.New("too much of the archive is not sealed yet")
 // wait for a store that stalls. While lookups fail, it finds nothing, and tries one now and then.
 // It is safe for concurrent use.
 type Earlier struct {
-	index     *Index
-	source    Source
-	reads     *rate.Limiter // its tenant's, for the bytes of unsealed entries
-	sound     sync.Map      // by crawl: whether it had no DamageMark when that was first asked
-	confirmed sync.Once     // has the first damaged original read again
-	signedIn  atomic.Bool   // as in its manifest
+	index                  *Index
+	source                 Source
+	reads                  *rate.Limiter // its tenant's, for the bytes of unsealed entries
+	sound                  sync.Map      // by crawl: whether it had no DamageMark when that was first asked
+	confirmed              sync.Once     // has the first damaged original read again
+	signedIn, warnsDamaged atomic.Bool   // as in its manifest
 
 	mu       sync.Mutex
 	retryAt  time.Time // zero while lookups work
@@ -99,10 +99,10 @@ func (e *Earlier) patience() time.Duration {
 func acceptAny(context.Context, index.Entry) (bool, error) { return true, nil }
 
 // FindSound is like Find, for a base with this id. It passes over an entry whose payload lies in a crawl that is known to be damaged.
-// It finds nothing unless the base was signed in just if the crawl that asks is.
+// It finds nothing in a base that warns of damage, nor unless the base was signed in just if the crawl that asks is.
 func (e *Earlier) FindSound(ctx context.Context, base, url string, signedIn bool) (_ index.Entry, found bool, _ error) {
 	return e.find(ctx, url, func(ctx context.Context, entry index.Entry) (bool, error) {
-		if e.signedIn.Load() != signedIn {
+		if e.signedIn.Load() != signedIn || e.warnsDamaged.Load() {
 			return false, nil
 		}
 		crawl := entry.Payload(base).Crawl
@@ -215,6 +215,7 @@ func (e *Earlier) refresh(ctx context.Context) error {
 		return err
 	}
 	e.signedIn.Store(m.SignedIn)
+	e.warnsDamaged.Store(m.WarnsDamaged)
 	var tail []*wire.Span
 	tailBytes := 0
 	if m.Head.GetPosition().GetArchiveBytes() > m.Head.GetSealedBytes() {

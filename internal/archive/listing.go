@@ -71,7 +71,7 @@ func (v *View) addListing(ctx context.Context, files []*wire.SealedFile) error {
 	}
 	v.stretches, v.skipGaps = nil, true
 	for _, file := range files {
-		batch, err := v.index.scanFile(ctx, file, v.base)
+		batch, err := v.index.scanFile(ctx, file, v.base, v.title)
 		if err != nil {
 			return err
 		}

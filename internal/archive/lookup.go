@@ -40,7 +40,6 @@ type Index struct {
 	cache     *lru.Cache
 	tailReads *wait.Paces // the bytes of unsealed entries that a tenant's Earliers may read
 	tables    index.Reader
-	inflaters sync.Pool // of *gzip.Reader
 
 	mu       sync.Mutex // makes one tail for each key
 	late     contain.Flights
@@ -192,7 +191,7 @@ func (x *Index) extend(ctx context.Context, batch *index.Batch, m Manifest, base
 		var reads contain.Group
 		for i, run := range runs {
 			reads.Go(func() (err error) {
-				entries[i], err = x.readEntries(ctx, run)
+				entries[i], err = x.readEntries(ctx, run, m.Title)
 				return err
 			})
 		}
@@ -226,25 +225,25 @@ func addRun(batch *index.Batch, base int64, run []*wire.Span, entries []byte) er
 }
 
 // readEntries turns to a run's records if it has no entries, or they are damaged.
-func (x *Index) readEntries(ctx context.Context, run []*wire.Span) ([]byte, error) {
+func (x *Index) readEntries(ctx context.Context, run []*wire.Span, title index.TitleFinder) ([]byte, error) {
 	if ref := pack.Entries(run[len(run)-1]); ref != nil {
 		entries, err := pack.Read(ctx, x.store, ref)
 		if lost := errors.Is(err, pack.ErrDamaged) || isDamage(err) && inExtent(run[0]); !lost {
 			return entries, err
 		}
 	}
-	return x.scan(ctx, run)
+	return x.scan(ctx, run, title)
 }
 
 // scan does one run at a time, so that old archives take no more than one core.
-func (x *Index) scan(ctx context.Context, run []*wire.Span) ([]byte, error) {
+func (x *Index) scan(ctx context.Context, run []*wire.Span, title index.TitleFinder) ([]byte, error) {
 	if err := x.scanning.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer x.scanning.Release(1)
 	records := &spanReader{ctx: ctx, store: x.store, spans: run}
 	if pack.IsImported(run[0].Ref.Object) {
-		return index.ScanImported(records)
+		return index.ScanImported(records, title)
 	}
 	return index.Scan(records)
 }
@@ -318,14 +317,15 @@ func (x *Index) serves(root *wire.Ref) bool {
 
 // lateTable returns the table of a file that was sealed without one, or whose own is damaged or tall. The first node that needs it reads the file,
 // and leaves the table beside it for all. That goes on after giveUp has delivered, when it returns nil.
-func (x *Index) lateTable(ctx context.Context, file *wire.SealedFile, base int64, giveUp <-chan time.Time) (*wire.Ref, error) {
+func (v *View) lateTable(ctx context.Context, file *wire.SealedFile) (*wire.Ref, error) {
+	x, base, title := v.index, v.base, v.title
 	if root, ok := x.cache.Get(lateKey(file.Object)).(*wire.Ref); ok && x.serves(root) {
 		return root, nil
 	}
 	done := x.late.DoChan(file.Object, func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), scanTimeout)
 		defer cancel()
-		root, err := x.findOrMakeTable(ctx, file, base)
+		root, err := x.findOrMakeTable(ctx, file, base, title)
 		if err == nil {
 			x.cache.Put(lateKey(file.Object), root, int64(proto.Size(root)))
 		}
@@ -335,7 +335,7 @@ func (x *Index) lateTable(ctx context.Context, file *wire.SealedFile, base int64
 	case result := <-done:
 		root, _ := result.Val.(*wire.Ref)
 		return root, result.Err
-	case <-giveUp:
+	case <-v.giveUp:
 		return nil, nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
@@ -344,7 +344,7 @@ func (x *Index) lateTable(ctx context.Context, file *wire.SealedFile, base int64
 
 // findOrMakeTable keeps the table's root under a name that every node knows. Two that race write
 // different bytes there, against the store's rule, but either is right and either table stays.
-func (x *Index) findOrMakeTable(ctx context.Context, file *wire.SealedFile, base int64) (*wire.Ref, error) {
+func (x *Index) findOrMakeTable(ctx context.Context, file *wire.SealedFile, base int64, title index.TitleFinder) (*wire.Ref, error) {
 	name, root := file.Object+".root", new(wire.Ref)
 	data, err := store.Read(ctx, x.store, name)
 	if err != nil && !errors.Is(err, store.ErrNotFound) {
@@ -354,11 +354,12 @@ func (x *Index) findOrMakeTable(ctx context.Context, file *wire.SealedFile, base
 		return root, nil
 	}
 	replaces := err == nil
-	entries := x.scanFile
+	var batch *index.Batch
 	if x.hasTable(file) {
-		entries = x.rowsOfTall
+		batch, err = x.rowsOfTall(ctx, file, base)
+	} else {
+		batch, err = x.scanFile(ctx, file, base, title)
 	}
-	batch, err := entries(ctx, file, base)
 	if err == nil {
 		root, err = index.NewWriter(ctx, x.store, file.Object+".index-"+rand.Text(), func(work func()) { work() }).Write(batch.AllRows()...)
 	}
@@ -374,13 +375,13 @@ func (x *Index) findOrMakeTable(ctx context.Context, file *wire.SealedFile, base
 	return root, store.Write(ctx, x.store, name, data)
 }
 
-func (x *Index) scanFile(ctx context.Context, file *wire.SealedFile, base int64) (*index.Batch, error) {
+func (x *Index) scanFile(ctx context.Context, file *wire.SealedFile, base int64, title index.TitleFinder) (*index.Batch, error) {
 	spans, err := Spans(ctx, x.store, file)
 	if err != nil {
 		return nil, err
 	}
 	batch := index.NewBatch(base + file.Start)
-	entries, err := x.scan(ctx, spans)
+	entries, err := x.scan(ctx, spans, title)
 	if err == nil {
 		err = addRun(batch, base, spans, entries)
 	}

@@ -4,14 +4,11 @@ package archive
 // damage that nobody has noticed would cost every later crawl of the chain that page too.
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"io"
 	"sort"
 	"time"
-
-	"github.com/klauspost/compress/gzip"
 
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/store"
@@ -22,8 +19,8 @@ import (
 )
 
 const (
-	// A sealed record with a payload of up to aloneBytes is read by itself, and judged by gzip's checksum. A larger
-	// one would take too long to inflate, and is judged by the checksums of the spans that it lies in.
+	// A sealed record is judged as its readers will: by itself up to PieceBytes, and otherwise by the checksums of the spans
+	// that it lies in. So is one with a payload of over aloneBytes, which would take too long to inflate.
 	aloneBytes = 1 << 20
 	// checkedPerSecond is the least speed at which a large record is waited for.
 	checkedPerSecond = 8 << 20
@@ -71,7 +68,7 @@ func (e *Earlier) check(ctx context.Context, age time.Duration, record index.Pla
 	if err != nil {
 		return err
 	}
-	if file != nil && payloadBytes <= aloneBytes {
+	if file != nil && payloadBytes <= aloneBytes && record.Length <= PieceBytes {
 		object, offset, err := placeIn(ctx, e.index.store, e.index.cache, file, at)
 		if err != nil {
 			return err
@@ -152,17 +149,7 @@ func (x *Index) checkRange(ctx context.Context, object string, offset, length in
 
 func (x *Index) checkMember(ctx context.Context, object string, offset int64, record index.Place) error {
 	return x.checkRange(ctx, object, offset, record.Length, func(r *checkedReader) bool {
-		member, _ := x.inflaters.Get().(*gzip.Reader)
-		if member == nil {
-			member = new(gzip.Reader)
-		}
-		defer x.inflaters.Put(member)
-		text := bufio.NewReader(struct{ io.Reader }{member}) // Its WriteTo cannot follow a Read.
-		if member.Reset(bufio.NewReaderSize(r, int(min(record.Length, 32<<10)))) != nil || !record.Names(text) {
-			return false
-		}
-		_, err := io.Copy(io.Discard, text)
-		return err == nil
+		return isSoundIn(object, record, r)
 	})
 }
 

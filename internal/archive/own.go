@@ -130,7 +130,7 @@ func (o *Own) eachUnsealed(ctx context.Context, after int64, see func(index.Entr
 
 // readRun adds nothing to the batch if the run is damaged. Sealing will leave a gap there, and warn of it.
 func (o *Own) readRun(ctx context.Context, batch *index.Batch, run []*wire.Span) error {
-	entries, err := o.sealed.index.readEntries(ctx, run)
+	entries, err := o.sealed.index.readEntries(ctx, run, nil)
 	if err == nil {
 		err = addRun(batch, o.sealed.base, run, entries)
 	}

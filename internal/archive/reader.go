@@ -20,6 +20,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/sys/wait"
@@ -34,6 +35,8 @@ type Manifest struct {
 	Head    *wire.Head
 	Files   []*wire.SealedFile // and volumes, in order
 	Damaged DamageReporter
+	// Title is for making a lost index again. An imported record does not have its page's title, and only a higher layer can parse the page.
+	Title index.TitleFinder
 	// SignedIn crawls and plain ones never share originals.
 	SignedIn bool
 	// WarnsDamaged is for workers: the ledger knows of damage in the crawl, or in what it relies on.

@@ -15,6 +15,9 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
+// PieceBytes of a record are read at once for replay. Only a record that fits can be read while its span has other damage.
+const PieceBytes = 512 << 10
+
 // Records reads records here and there in any crawls. It is safe for concurrent use.
 type Records struct {
 	ctx     context.Context
@@ -147,7 +150,9 @@ func (r *Records) readAlone(a *located, data []byte, record index.Place) bool {
 
 // soundIn returns the test for a record of an object.
 func soundIn(object string, record index.Place) func([]byte) bool {
-	return func(data []byte) bool {
-		return warc.UnpacksFrom(bytes.NewReader(data), !pack.IsImported(object), record.Names)
-	}
+	return func(data []byte) bool { return isSoundIn(object, record, bytes.NewReader(data)) }
+}
+
+func isSoundIn(object string, record index.Place, data io.Reader) bool {
+	return warc.UnpacksFrom(data, !pack.IsImported(object), record.Names)
 }

@@ -71,7 +71,7 @@ func (x *Index) hasWholeTable(ctx context.Context, volume *wire.SealedFile) (boo
 	return !misread, err
 }
 
-// rowsOfTall returns the entries of a file from its tall table, which has all that the records have, and the titles of imported pages too.
+// rowsOfTall returns the entries of a file from its tall table. Its rows by offset have short keys, so that is quicker than reading the records.
 func (x *Index) rowsOfTall(ctx context.Context, file *wire.SealedFile, base int64) (*index.Batch, error) {
 	batch := index.NewBatch(base + file.Start)
 	for row, err := range index.Each(x.tables.Rows(ctx, file.Index, index.ByOffset)) {

@@ -37,6 +37,7 @@ type View struct {
 	skipGaps bool
 
 	damaged   DamageReporter
+	title     index.TitleFinder
 	crawl     string
 	base      int64 // the length of the warcinfo record
 	stretches []stretch
@@ -71,7 +72,7 @@ func (v *View) open(ctx context.Context) error {
 			return finalError{err}
 		}
 		v.crawl, v.base, v.stretches = m.Crawl, int64(len(m.info())), nil
-		v.damaged, v.hasDoubts = m.Damaged, hasDoubts(m.Head.GetPosition())
+		v.damaged, v.title, v.hasDoubts = m.Damaged, m.Title, hasDoubts(m.Head.GetPosition())
 		end := m.Head.GetPosition().GetArchiveBytes()
 		v.Version = cmp.Or(v.Version, v.base+end)
 		unsealed := []*wire.Gap{{Start: m.Head.GetSealedBytes(), Length: end - m.Head.GetSealedBytes()}}
@@ -152,7 +153,7 @@ func (v *View) addVolume(ctx context.Context, p stretch) error {
 
 func (v *View) addFile(ctx context.Context, p stretch) error {
 	if hasTable := v.index.hasTable(p.file); !hasTable || v.index.tables.IsKnownAsTall(p.file.Index) {
-		root, err := v.index.lateTable(ctx, p.file, v.base, v.giveUp)
+		root, err := v.lateTable(ctx, p.file)
 		if root != nil && err == nil {
 			p.file = proto.CloneOf(p.file)
 			p.file.Index = root

@@ -189,3 +189,30 @@ func TestATableThatWasMadeLateIsMadeAgainIfItIsLostToo(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOriginalIsJudgedAsItsReadersWouldJudgeIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		bytes    int
+		inHeader bool
+		isHeld   bool
+	}{"gzip's header": {100, true, false}, "a small one's neighbour": {100, false, true}, "a large one's neighbour": {700_000, false, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			s, random := storetest.New(), rand.New(rand.NewPCG(1, 1))
+			f := newFixture(s, "base")
+			f.respond("http://h.test/original", "L", htmlHead, noise(random, c.bytes))
+			f.respond("http://h.test/neighbour", "L", htmlHead, noise(random, 100))
+			f.seal(1<<30, true)
+			entry := index.Decode(string(must(index.Scan(bytes.NewReader(f.data.Bytes()[f.versions[0]:f.versions[1]])))))
+			file, at := f.files[0], f.files[0].Length-50
+			if c.inHeader {
+				at = entry.Offset + 9
+			}
+			s.Corrupt(file.Object, file.HeaderBytes+at)
+			entry.Offset += f.versions[0]
+			earlier := archive.NewIndex(s, 1<<20).Earlier(f.tenant, f.crawl().Source)
+			if held, err := earlier.Holds(t.Context(), entry.Payload(f.id), entry.Bytes); held != c.isHeld || err != nil {
+				t.Errorf("with damage to %s: %t, %v", name, held, err)
+			}
+		})
+	}
+}

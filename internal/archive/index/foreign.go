@@ -87,10 +87,12 @@ func (e *Entry) Referent() (url string, at time.Time, dated bool) {
 	return cmp.Or(url, e.URL), at, err == nil
 }
 
+// A TitleFinder finds that of a page in the start of its response.
+type TitleFinder func(url string, response []byte) string
+
 // A Foreign reads one record after another. Of our own fields it believes only the marks of a script's GET and of a crawl that was signed in, which name no other record. The zero value is ready to use.
 type Foreign struct {
-	// Title, unless it is nil, finds that of a page in the start of its response.
-	Title func(url string, response []byte) string
+	Title TitleFinder // may be nil
 
 	// SawSignedIn is set once a record has shown that its crawl was signed in.
 	SawSignedIn bool

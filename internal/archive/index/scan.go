@@ -25,9 +25,9 @@ const maxFieldBytes = 16 << 10
 // damaged. It is slow, since only inflating a record tells where the next begins.
 func Scan(records io.Reader) ([]byte, error) { return scan(records, (*scanner).record) }
 
-// ScanImported is Scan for records that another program wrote. Their entries get no titles.
-func ScanImported(records io.Reader) ([]byte, error) {
-	var foreign Foreign
+// ScanImported is Scan for records that another program wrote.
+func ScanImported(records io.Reader, title TitleFinder) ([]byte, error) {
+	foreign := Foreign{Title: title}
 	return scan(records, func(s *scanner) (*Entry, error) {
 		e, err := foreign.Read(s.text, io.Discard)
 		if IsUnusable(err) {

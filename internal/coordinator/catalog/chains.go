@@ -21,6 +21,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/web/pagetext"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -205,6 +206,7 @@ func (c Catalog) examine(ctx context.Context, kept ledger.Kept, id string, index
 // Manifest returns that of a crawl's archive.
 func Manifest(c ledger.Crawl) archive.Manifest {
 	return archive.Manifest{
+		Title: pagetext.TitleIn,
 		Crawl: c.ID, Created: time.Unix(0, c.Record.GetCreated()).UTC(), Info: c.Record.GetInfo(), Head: c.Head, Files: c.Files, SignedIn: c.IsSignedIn(),
 	}
 }

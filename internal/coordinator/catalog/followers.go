@@ -56,12 +56,12 @@ func (c Catalog) notedFollowers(ctx context.Context, id string) iter.Seq2[string
 	}
 }
 
-// importsBeside returns those in the collection of a crawl, if that is an import, since their revisits may have their originals in it.
+// importsBeside returns those in the collection of a crawl, since their revisits may have their originals in it.
 func (c Catalog) importsBeside(ctx context.Context, id string) (ids []string, _ error) {
 	found, err := c.Crawl(ctx, id)
 	if pack.IsDamage(err) {
 		return nil, nil
-	} else if !found.Spec.IsImport() {
+	} else if err != nil {
 		return nil, unlessGone(err)
 	}
 	peers, err := (&match{Catalog: c, crawl: found, left: []string{found.Record.Collection}}).peers(ctx)

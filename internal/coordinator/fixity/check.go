@@ -254,12 +254,23 @@ func (b *batch) repair(c ledger.Crawl, o archive.Object, doubt doubt, to, from *
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(b.ctx), failureRest)
 		defer cancel()
 		if needed, err = b.needs(ctx, c, o.Name()); !needed && err == nil {
-			return to.Delete(ctx, o.Name())
+			return errors.Join(to.Delete(ctx, o.Name()), b.owePruning(ctx, c.ID, to))
 		}
 		written = failure == nil
 		return failure
 	})
 	return written, d.lost, err
+}
+
+// owePruning follows a write to a side that a crawl's deletion has overtaken. In a bucket with versions, deleting that only hides it.
+func (k *keeper) owePruning(ctx context.Context, id string, written *side) error {
+	if written != k.replica {
+		return nil
+	}
+	return k.Ledger.Update(ctx, ledger.OwnWork, func(s *rules.State, t *rules.Tx) error {
+		s.Checks.OwePruning(t, id)
+		return nil
+	})
 }
 
 // needs is false if a crawl has been deleted or thinned since it was read, and has lost an object for good.

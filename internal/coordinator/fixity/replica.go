@@ -296,7 +296,11 @@ func (r *replicator) update(ctx context.Context, id string, deleted bool, end ti
 	case err != nil:
 		return err
 	}
-	if err := r.copy(ctx, c, known, began, end); err != nil {
+	err = r.copy(ctx, c, known, began, end)
+	if ledger.Ask(r.Ledger, (*rules.Catalog).IsDeleted, id) { // A pruning beside the filling may have missed its receipts.
+		err = errors.Join(err, r.owePruning(ctx, id, r.replica))
+	}
+	if err != nil {
 		return err
 	}
 	r.mu.Lock()

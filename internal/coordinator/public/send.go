@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/cdx"
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/archive/index"
@@ -24,8 +25,6 @@ import (
 const (
 	// sandbox gives a capture no origin, no scripts, no forms, and nothing from the live web.
 	sandbox = "sandbox; default-src 'self' 'unsafe-inline' data:"
-	// recordPieceBytes of a record are read at once.
-	recordPieceBytes = 512 << 10
 	// Beyond these a site's fields are left out. Python takes no more than 100.
 	maxFields, maxFieldsBytes = 64, 16 << 10
 )
@@ -91,9 +90,9 @@ func (r *request) guessed(c *collection.Capture, target string) *problem {
 func (r *request) open(c *collection.Capture) (fetch.Saved, error) {
 	records := r.index.Records(r.ctx, r.archive)
 	read := func() (io.Reader, error) {
-		own := records.Reader(c.Place(c.Crawl), recordPieceBytes)
+		own := records.Reader(c.Place(c.Crawl), archive.PieceBytes)
 		if c.IsRevisit() {
-			return warc.Revisited(own, records.Reader(c.Payload(c.Crawl), recordPieceBytes))
+			return warc.Revisited(own, records.Reader(c.Payload(c.Crawl), archive.PieceBytes))
 		}
 		return warc.Block(own)
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -147,4 +148,29 @@ func TestAColdCopyWithOtherBytesIsFoundByItsChecksumAndMended(t *testing.T) {
 			v.Errorf("the next check found %v", found)
 		}
 	})
+}
+
+func TestACrawlThatIsDeletedWhileItFillsTheReplicaLeavesNoVersion(t *testing.T) {
+	for _, slow := range []string{archive.Prefix, "copied/"} {
+		simulateVault(t, func(v *vault) {
+			v.lead()
+			h := v.ofEveryKind("library")
+			b := v.leadWithBucket(0)
+			var begun atomic.Bool
+			v.replica.SetHook(func(c storetest.Call) (f storetest.Fault) {
+				if c.Op == storetest.Put && strings.HasPrefix(c.Name, slow) && !begun.Swap(true) {
+					f.Delay = 3 * time.Minute
+				}
+				return f
+			})
+			v.until("an upload has begun", begun.Load)
+			check(v.delete(v.catalog, h.id))
+			time.Sleep(10 * time.Minute)
+			b.with(func() {
+				if left := append(v.inReplica(archive.Prefix), v.inReplica("copied/")...); len(left)+len(b.versions) > 0 {
+					t.Errorf("with a slow upload to %s, the replica has %v, and versions of %v", slow, left, b.versions)
+				}
+			})
+		})
+	}
 }

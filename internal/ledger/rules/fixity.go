@@ -270,6 +270,12 @@ func (s *Checks) OweReplica(t *Tx, id string) {
 	s.oweReplica(t, s.debts[id].GetDeleted(), id)
 }
 
+// OwePruning leaves a debt for a crawl that has been deleted or thinned, and of which the replica may have got something since.
+func (s *Checks) OwePruning(t *Tx, id string) {
+	t.depend(keyDebt + id)
+	s.oweReplica(t, true, id)
+}
+
 // SetUnchecked leaves a debt that says whether the replica's copy of a crawl must be read again. If there is no room, that is left to the patrol.
 func (s *Checks) SetUnchecked(t *Tx, id string, unchecked bool) {
 	t.depend(keyDebt + id)

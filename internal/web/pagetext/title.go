@@ -29,5 +29,8 @@ func (t *Titles) Of(url string, response []byte) string {
 // Title is Titles.Of for one whole response.
 func Title(url string, response io.Reader) string {
 	start, _ := io.ReadAll(io.LimitReader(response, titleBytes))
-	return new(Titles).Of(url, start)
+	return TitleIn(url, start)
 }
+
+// TitleIn is Titles.Of for any goroutine.
+func TitleIn(url string, start []byte) string { return new(Titles).Of(url, start) }

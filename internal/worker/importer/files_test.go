@@ -109,7 +109,7 @@ func readFile(t *testing.T, file []byte, from cursor) (entries []*index.Entry, c
 		broken: func(problem string) error { problems = append(problems, problem); return nil },
 		found: func(s stretch, e *index.Entry, next cursor) error {
 			data := map[bool][]byte{false: file, true: copies.Bytes()}[s.copied][s.from:s.to]
-			again, err := index.ScanImported(bytes.NewReader(data))
+			again, err := index.ScanImported(bytes.NewReader(data), nil)
 			if _, unread := warc.Block(bytes.NewReader(data)); err != nil || unread != nil || (e == nil) != (again == nil) || e != nil && index.Decode(string(again)).URL != e.URL {
 				t.Fatalf("%+v is not the record of %+v: %v, %v", s, e, err, unread)
 			} else if e != nil {
@@ -214,7 +214,7 @@ func TestAPostIsPairedHoweverTheStandardLetsItsRecordsLie(t *testing.T) {
 		"large":       {response, post("WARC-Concurrent-To: <r>\r\n", large)},
 	} {
 		entries, _, problems := readFile(t, gzipped(records...), cursor{})
-		again := index.Decode(string(must(index.ScanImported(bytes.NewReader(gzipped(records...))))))
+		again := index.Decode(string(must(index.ScanImported(bytes.NewReader(gzipped(records...)), nil))))
 		if len(entries) == 0 || !strings.HasPrefix(entries[0].Query, "n=1") || again.Query != entries[0].Query || problems != nil {
 			t.Errorf("%s: got %.80q with %q, and %.80q from a scan", name, urlsOf(entries), problems, again.Query)
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/web/pagetext"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 	"github.com/harborlight/fairshare/internal/wire/timing"
@@ -153,6 +154,7 @@ func (c *Client) Archive(crawl string) archive.Source {
 			return archive.Manifest{}, err
 		}
 		m := archive.ManifestOf(located)
+		m.Title = pagetext.TitleIn
 		m.Damaged = func(ctx context.Context, place *wire.Ref) {
 			// If this fails, the next reader tells of it.
 			_, _ = call(ctx, c, callTimeout, rpc.LedgerClient.Locate, &wire.ManifestRequest{Crawl: crawl, Damaged: place})
