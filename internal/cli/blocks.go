@@ -43,7 +43,9 @@ func blockCommand() *cobra.Command {
 
 func showBlock(w io.Writer, b api.Block) {
 	showBlocks(w, api.BlockList{Blocks: []api.Block{b}})
-	switch covered := cmp.Or(b.Coverage, new(api.Coverage)); {
+	covered := cmp.Or(b.Coverage, new(api.Coverage))
+	showLookalikes(w, covered)
+	switch {
 	case !covered.CountedAll:
 		row(w, "It covers at least "+plural(covered.Captures, "capture")+". Not all could be counted.")
 	case covered.Captures == 0:
@@ -54,12 +56,11 @@ func showBlock(w io.Writer, b api.Block) {
 			row(w, "  "+url)
 		}
 	}
-	showLookalikes(w, cmp.Or(b.Coverage, new(api.Coverage)))
 }
 
 func showLookalikes(w io.Writer, c *api.Coverage) {
 	if c.LookalikeCount > 0 {
-		row(w, "Still not blocked: "+plural(c.LookalikeCount, "URL")+" that may show the same. Look at these, and block those that do:")
+		row(w, "The block leaves out "+plural(c.LookalikeCount, "URL")+" that may show the same. Look at these, and block those that do:")
 	}
 	for _, url := range c.Lookalikes {
 		row(w, "  "+url)
