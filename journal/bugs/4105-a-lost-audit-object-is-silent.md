@@ -1,6 +1,6 @@
 # 4105. A lost object takes rows from the audit trail, in silence
 
-Status: mended for what format 15 stores, and open for older objects
+Status: partly mended
 
 **Found by** an independent check of the known issues and limits.
 
