@@ -311,6 +311,8 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 401 | [Recovery under steady slowness](401-recovery-under-steady-slowness.md) |
 | 410 | [An answer waits for all of its tenant's changes](410-answers-wait-for-their-tenant.md) |
 | 411 | [A chain for the audit trail](411-a-chain-for-the-audit-trail.md) |
+| 460 | [The imports of one list are withheld together](460-withholding-a-list.md) |
+| 461 | [Labels for borrowed answers](461-labels-for-borrowed-answers.md) |
 
 ## Bugs
 Each bug that was known at format 8 or found since has a file in [bugs](bugs). An earlier one stands at the end of the decision that it changed. "Open" there means open at the time; the [known issues](../docs/known-issues.md) are those of today.

@@ -93,8 +93,25 @@ func (j *importJob) run(ctx context.Context, sources []string) error {
 	}
 	if len(made) == 0 {
 		return outcome
+	} else if err := noteWithheld(ctx, c, made); err != nil {
+		return err
 	}
 	return cmp.Or(printResult(&j.remote, api.ImportPage{Imports: made}, showImports), outcome)
+}
+
+// noteWithheld reads each import of several again, since the parts of a list are withheld or shown together once the last has ended.
+func noteWithheld(ctx context.Context, c *client.Client, made []api.Crawl) (err error) {
+	for i := range made {
+		if made[i].Import.Parts > 1 {
+			if made[i], err = c.Crawl(ctx, made[i].ID); err != nil {
+				return err
+			}
+		}
+		if made[i].Withheld {
+			fmt.Fprintf(os.Stderr, "%s is withheld from the public, since it may have pages of a signed-in crawl. An admin can run 'fairshare release %[1]s'.\n", made[i].ID)
+		}
+	}
+	return nil
 }
 
 // submit goes on after a file that cannot be read, but not after the cluster has refused one.

@@ -180,6 +180,7 @@ type newsroom struct {
 	dialer      *fetch.Dialer // to webhooks, likewise of coordinators
 	kills       map[string]func()
 	dead        sync.Map               // processes
+	offline     sync.Map               // workers that reach no site
 	full        atomic.Bool            // the store has room only for the ledger
 	refused     atomic.Pointer[string] // the store takes no object with this prefix
 	noSnapshots atomic.Bool            // the store takes none of the ledger
@@ -270,6 +271,9 @@ func (n *newsroom) restart(node string) {
 	case 'w':
 		cfg := worker.Config{Name: node, Dir: n.TempDir(), Advertise: address, Join: join, Slots: cmp.Or(n.slots, 64), MemoryBytes: 512 << 20, Log: log}
 		fetcher, err := fetch.NewClient(fetch.Config{SpoolDir: cfg.Dir, Dial: func(context.Context, string, string) (net.Conn, error) {
+			if _, is := n.offline.Load(node); is {
+				return nil, io.ErrClosedPipe
+			}
 			client, site := net.Pipe()
 			go n.serve(node, site)
 			return client, nil

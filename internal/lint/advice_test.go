@@ -36,6 +36,7 @@ var adviceTests = map[string]string{
 	"file_broken":                "internal/faulttest TestAnotherImportGetsTheFilesThatWereMissingOrBroken",
 	"file_in_parts":              "internal/coordinator/public TestAnImportWarnsOfAFileInPartsAndAWholeCaptureTakesItsPlace",
 	"file_missing":               "internal/faulttest TestAnotherImportGetsTheFilesThatWereMissingOrBroken",
+	"file_unlisted":              "internal/faulttest TestAnImportWarnsOfFilesThatItsListCountsAndDoesNotName",
 	"film_protected":             "internal/faulttest TestAProtectedFilmIsWarnedOfAndNoSettingIsAdvised", // nothing helps
 	"headers_not_sent":           followsAdvice,
 	"host_given_up":              followsAdvice,

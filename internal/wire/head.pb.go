@@ -1203,8 +1203,9 @@ type Import struct {
 	Problem       string                 `protobuf:"bytes,9,opt,name=problem,proto3" json:"problem,omitempty"`                                   // with its WASAPI server, for which it was paused
 	First         int64                  `protobuf:"varint,10,opt,name=first,proto3" json:"first,omitempty"`                                     // of its captures, in Unix nanoseconds
 	Last          int64                  `protobuf:"varint,11,opt,name=last,proto3" json:"last,omitempty"`
-	Known         int64                  `protobuf:"varint,12,opt,name=known,proto3" json:"known,omitempty"`                       // files of its WASAPI list that earlier imports have, whole or in part
-	SignedIn      bool                   `protobuf:"varint,40,opt,name=signed_in,json=signedIn,proto3" json:"signed_in,omitempty"` // some record is from a crawl that was signed in
+	Known         int64                  `protobuf:"varint,12,opt,name=known,proto3" json:"known,omitempty"`                             // files of its WASAPI list that earlier imports have, whole or in part
+	SignedIn      bool                   `protobuf:"varint,40,opt,name=signed_in,json=signedIn,proto3" json:"signed_in,omitempty"`       // some record is from a crawl that was signed in: one of its own, or of another import of its list
+	AwaitsList    bool                   `protobuf:"varint,41,opt,name=awaits_list,json=awaitsList,proto3" json:"awaits_list,omitempty"` // it has ended, and an import of its list that has not may yet find such a record
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1326,6 +1327,13 @@ func (x *Import) GetKnown() int64 {
 func (x *Import) GetSignedIn() bool {
 	if x != nil {
 		return x.SignedIn
+	}
+	return false
+}
+
+func (x *Import) GetAwaitsList() bool {
+	if x != nil {
+		return x.AwaitsList
 	}
 	return false
 }
@@ -4817,7 +4825,7 @@ const file_head_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a?\n" +
 	"\x11AdoptedBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xf9\x02\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x9a\x03\n" +
 	"\x06Import\x12\"\n" +
 	"\x04list\x18\x01 \x01(\v2\x0e.fairshare.RefR\x04list\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x03R\x05files\x12\x14\n" +
@@ -4833,7 +4841,9 @@ const file_head_proto_rawDesc = "" +
 	" \x01(\x03R\x05first\x12\x12\n" +
 	"\x04last\x18\v \x01(\x03R\x04last\x12\x14\n" +
 	"\x05known\x18\f \x01(\x03R\x05known\x12\x1b\n" +
-	"\tsigned_in\x18( \x01(\bR\bsignedIn\"_\n" +
+	"\tsigned_in\x18( \x01(\bR\bsignedIn\x12\x1f\n" +
+	"\vawaits_list\x18) \x01(\bR\n" +
+	"awaitsList\"_\n" +
 	"\n" +
 	"ImportList\x12$\n" +
 	"\x05pages\x18\x01 \x03(\v2\x0e.fairshare.RefR\x05pages\x12+\n" +

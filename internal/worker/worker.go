@@ -191,6 +191,7 @@ func New(cfg Config, parts Parts) (*Worker, error) {
 	w.imports = importer.New(importer.Config{
 		Store: w.backgroundStore, Archives: coordinators.Archive, Dialer: parts.Fetcher.Dialer(), CPU: w.resources.CPU, MemoryBytes: cfg.MemoryBytes, Log: cfg.Log,
 		UserAgent: func(crawl string) string { return pipeline.UserAgent(cfg.Contact, crawl) }, Reserve: w.resources.Slots.Reserve,
+		Observe: w.health.Web.Observe,
 	})
 	rpc.RegisterLenderServer(parts.Server, w.lender)
 	rpc.RegisterJurorServer(parts.Server, coordinators.Juror())

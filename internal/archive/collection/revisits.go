@@ -54,6 +54,15 @@ func (o *Originals) Of(ctx context.Context, revisit *Capture) (_ Capture, found 
 	return held, isHeld, err
 }
 
+// CanReplay is false for an imported revisit that lacks its original. A redirect works without its body.
+func (o *Originals) CanReplay(ctx context.Context, c *Capture) (bool, error) {
+	if c.Kind != index.KindRevisit || c.Status/100 == 3 || c.HasNoPayload() {
+		return true, nil
+	}
+	_, found, err := o.Of(ctx, c)
+	return found, err
+}
+
 // among searches the rows of one kind.
 func (o *Originals) among(ctx context.Context, kind string, revisit *Capture) (_ Capture, found bool, _ error) {
 	url, at, dated := revisit.Referent()

@@ -135,7 +135,8 @@ func findOriginals(j job) ([]piece, error) {
 	offset := j.size()
 	for i, row := range r.borrowed {
 		e := index.Decode(row.Value)
-		e.Offset, offset = offset, offset+e.Length
+		offset += bytesOfOriginal(&e)
+		e.Offset = offset - e.Length
 		r.borrowed[i].Value = string(e.Append(nil))
 	}
 	return []piece{{memory: bytes, resolved: &r}}, nil

@@ -26,6 +26,12 @@ func originalOf(e index.Entry) index.Entry {
 	return e
 }
 
+// labelOf returns what comes just before the original that a row names. It is nil for the answer to a GET.
+func labelOf(e *index.Entry) []byte { return e.Label(e.Payload("")) }
+
+// bytesOfOriginal is how much a row adds to the originals.
+func bytesOfOriginal(e *index.Entry) int64 { return int64(len(labelOf(e))) + e.Payload("").Length }
+
 // rows is mergedRows. The order of rows with one key depends on how they were sealed,
 // so it sorts those if it decides where originals lie.
 func (j job) rows(from string) index.Rows {
@@ -95,9 +101,14 @@ func originalRecords(j job, key string) iter.Seq2[chunk, error] {
 			if !e.IsRevisit() {
 				continue
 			}
-			original := e.Payload("")
-			for from := max(0, skip-passed); from < original.Length; {
-				n := int(min(original.Length-from, int64(j.sizes.keptBytes)))
+			original, label := e.Payload(""), labelOf(&e)
+			start := int64(len(label))
+			end := start + original.Length
+			for from := max(0, skip-passed); from < end; {
+				n := int(min(end-from, int64(j.sizes.keptBytes)))
+				if from < start {
+					n = min(n, int(start-from))
+				}
 				if len(c.data) > 0 && len(c.data)+n > j.sizes.chunkBytes {
 					if err := reads.Wait(); !yield(c, err) || err != nil {
 						return
@@ -109,11 +120,14 @@ func originalRecords(j job, key string) iter.Seq2[chunk, error] {
 					return
 				}
 				c.data = slices.Grow(c.data, max(n, j.sizes.chunkBytes-len(c.data)))[:len(c.data)+n] // It moves only while it is empty.
-				into, at := c.data[len(c.data)-n:], from
-				reads.Go(func() error { return records.Read(into, original, at) })
+				if into, at := c.data[len(c.data)-n:], from-start; at < 0 {
+					copy(into, label[from:])
+				} else {
+					reads.Go(func() error { return records.Read(into, original, at) })
+				}
 				from += int64(n)
 			}
-			passed += original.Length
+			passed += end
 		}
 		yield(c, reads.Wait())
 	}

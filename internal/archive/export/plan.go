@@ -21,6 +21,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/sys/contain"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -48,6 +49,7 @@ type plan struct {
 	digest   []byte // of all its rows
 	bytes    int64  // of all its records
 	modified time.Time
+	signedIn bool // some of its captures are from a crawl that was
 }
 
 // A planner works in a fixed order, so that every coordinator makes the same plan.
@@ -61,7 +63,10 @@ type planner struct {
 	needed   map[uint64]bool
 	unlisted map[uint64]collection.Capture
 	hosts    map[string]bool // of the needed, as beginnings of keys
-	memory   int64           // of those three
+	memory   int64           // of those three, and of followed
+	signedIn bool            // as in plan
+	plain    map[string]bool // the crawls whose records have been found not to be signed in
+	followed map[redirect]bool
 
 	unread      []unreadPage
 	asked       map[[16]byte]bool
@@ -70,12 +75,19 @@ type planner struct {
 	guests      []index.Entry     // that one page outside the download has led to: see mayBeShared
 }
 
+// A redirect is a capture's numberOf, and whether only a link leads to it.
+type redirect struct {
+	number   uint64
+	isLinked bool
+}
+
 // An unreadPage is a response that may embed something.
 type unreadPage struct {
 	crawl, url string
 	time       time.Time
 	places     []index.Place // as from placesOf
 	guests     []index.Entry // unless nil, the page is not in the download, and is read only to judge these
+	isLinked   bool          // it is a redirect whose target is needed only if that is a file
 }
 
 func (s selected) makePlan(j job) ([]piece, error) {
@@ -83,6 +95,7 @@ func (s selected) makePlan(j job) ([]piece, error) {
 		selected: &s, job: j, records: j.index.Records(j.ctx, s.Archives).NeedingAll(), originals: s.Captures.Originals(s.shown(j.ctx)), held: j.newHolding(),
 		needed: map[uint64]bool{}, unlisted: map[uint64]collection.Capture{}, hosts: map[string]bool{},
 		asked: map[[16]byte]bool{}, leadsOn: map[[16]byte]bool{}, scriptHosts: map[string]bool{},
+		plain: map[string]bool{}, followed: map[redirect]bool{},
 	}
 	defer p.held.release()
 	if err := p.findNeeded(); err != nil {
@@ -91,16 +104,16 @@ func (s selected) makePlan(j job) ([]piece, error) {
 	s.plan = &plan{
 		needed: slices.Sorted(maps.Keys(p.needed)), beginnings: slices.AppendSeq(s.Site.Beginnings(), maps.Keys(p.hosts)),
 		unlisted: slices.SortedFunc(maps.Values(p.unlisted), func(a, b collection.Capture) int { return cmp.Compare(a.Key, b.Key) }),
-		modified: j.crawl.Created.UTC(),
+		modified: j.crawl.Created.UTC(), signedIn: p.signedIn,
 	}
 	digest := sha256.New()
-	io.WriteString(digest, s.Record.Id) // A hash does not fail.
+	fmt.Fprint(digest, s.Record.Id, p.signedIn)
 	for row, err := range index.Each(s.rows(j, index.ByURL)) {
 		if err != nil {
 			return nil, err
 		}
 		e := index.Decode(row.Value)
-		if s.plan.bytes += e.Payload("").Length; e.Time.After(s.plan.modified) {
+		if s.plan.bytes += bytesOfOriginal(&e); e.Time.After(s.plan.modified) {
 			s.plan.modified = e.Time
 		}
 		fmt.Fprint(digest, row.Value, s.Site.Has(e.URL) && s.HasTime(e.Time)) // Only a chosen page is in the list of pages.
@@ -112,7 +125,7 @@ func (s selected) makePlan(j job) ([]piece, error) {
 func (p *planner) findNeeded() error {
 	crawls := map[string]bool{}
 	err := p.each(p.ctx, p.selected.scan(p.ctx, p.Site.Beginnings(), index.ByURL), p.isChosen, func(c *collection.Capture) (bool, error) {
-		if !c.IsImported() && !c.IsRobots() && !crawls[c.Crawl] && !p.IsAll() {
+		if !c.IsRobots() && !crawls[c.Crawl] && !p.IsAll() {
 			crawls[strings.Clone(c.Crawl)] = true
 		}
 		return true, p.readWhenDue(p.note(c))
@@ -133,25 +146,52 @@ var textTypes = regexp.MustCompile(`(?i)^$|^text/|[/+](xml|json)$|script|mpegurl
 
 // note is told once of each capture in the download. It adds an imported revisit's original, and queues the response to be read.
 func (p *planner) note(c *collection.Capture) error {
-	if c.Kind != index.KindRevisit && p.IsAll() {
-		return nil
+	if err := p.noteSignedIn(c); err != nil || c.Kind != index.KindRevisit && p.IsAll() {
+		return err
 	}
-	places, mime := slices.Compact([]index.Place{c.Place(c.Crawl), c.Payload(c.Crawl)}), c.MIME
+	places, mime := placesIn(c), c.MIME
 	if c.Kind == index.KindRevisit {
 		original, found, err := p.originals.Of(p.ctx, c)
 		if found {
 			places, mime = []index.Place{original.Payload(original.Crawl)}, original.MIME
-			_, err = p.add(&original)
+			if _, err = p.add(&original); err == nil {
+				err = p.noteSignedIn(&original)
+			}
 		}
 		if err != nil || p.IsAll() {
 			return err
 		}
 	}
-	way := crawl.Entry{Path: c.Hops}
-	if c.Status/100 == 2 && textTypes.MatchString(mime) && !c.IsRobots() || c.Status/100 == 3 && (way.IsEmbed() || way.IsSeed() || way.IsLinkedFile()) {
-		p.unread = append(p.unread, unreadPage{c.Crawl, c.URL, c.Time, places, nil})
+	switch way := (crawl.Entry{Path: c.Hops}); {
+	case c.Status/100 == 2 && textTypes.MatchString(mime) && !c.IsRobots():
+		p.unread = append(p.unread, unreadPage{crawl: c.Crawl, url: c.URL, time: c.Time, places: places})
+	case c.Status/100 == 3 && (way.IsEmbed() || way.IsSeed() || way.IsLinkedFile()):
+		p.unread = append(p.unread, redirectOf(c, false))
+	case c.Status/100 == 3 && c.IsImported(): // Nothing says what led to it.
+		p.unread = append(p.unread, redirectOf(c, true))
 	}
 	return nil
+}
+
+// placesIn returns the record of a capture, and that of its payload if that is another.
+func placesIn(c *collection.Capture) []index.Place {
+	return slices.Compact([]index.Place{c.Place(c.Crawl), c.Payload(c.Crawl)})
+}
+
+// redirectOf reads an imported revisit itself, since its original may only share its empty body.
+func redirectOf(c *collection.Capture, isLinked bool) unreadPage {
+	return unreadPage{crawl: c.Crawl, url: c.URL, time: c.Time, places: placesIn(c), isLinked: isLinked}
+}
+
+// noteSignedIn also reads the record of a crawl that is older than its collection, which an index may have taken for a plain one.
+func (p *planner) noteSignedIn(c *collection.Capture) error {
+	if p.signedIn = p.signedIn || c.Secret; p.signedIn || c.Crawl >= p.Record.Id || p.plain[c.Crawl] {
+		return nil
+	}
+	id := strings.Clone(c.Crawl)
+	m, err := p.Archives(id)(p.ctx)
+	p.signedIn, p.plain[id] = m.SignedIn, true
+	return err
 }
 
 // add puts a capture into the download, and reports whether that is news.
@@ -200,27 +240,46 @@ func (p *planner) want(wanted *index.Entry, by string, at time.Time, isLinked bo
 		if c.Name() != name || c.NeedsRetry() || c.IsError() {
 			return false, nil
 		}
-		return shown(c)
+		keep, err := shown(c)
+		if keep && err == nil {
+			return p.originals.CanReplay(p.ctx, c)
+		}
+		return false, err
 	}
 	c, found, err := p.Captures.Nearest(p.ctx, wanted.ReplayURL(), at, isBest)
 	if err == nil && !found {
 		c, found, err = p.Captures.Nearest(p.ctx, wanted.ReplayURL(), at, shown)
 	}
-	if err != nil || !found || isLinked && !(crawl.Entry{Path: c.Hops}).IsLinkedFile() && (c.IsHTML() || c.Status/100 != 2) {
+	if err != nil || !found || isLinked && !mayBeFile(&c) {
 		return err
 	} else if host := hostOf(c.Key); strings.Contains(c.MIME, "script") {
 		p.scriptHosts[host] = true
 	}
-	if isNews, err := p.add(&c); !isNews {
-		return err
+	isNews, err := p.add(&c)
+	if c.Status/100 == 3 && err == nil {
+		p.follow(&c, isLinked && c.IsImported())
+		c.Hops = string(crawl.HopLink) // so that note does not queue it too
 	}
-	if c.Status/100 == 3 { // However it was first met, it is an embed here.
-		c.Hops = string(crawl.HopEmbed)
+	if !isNews {
+		return err
 	}
 	if c.Status/100 == 3 || textTypes.MatchString(c.MIME) {
 		p.leadsOn[digestOf(c.URL)] = true
 	}
 	return p.note(&c)
+}
+
+// mayBeFile takes a capture that a page links to. Only its target shows whether an imported redirect leads to a file.
+func mayBeFile(c *collection.Capture) bool {
+	return crawl.Entry{Path: c.Hops}.IsLinkedFile() || c.Status/100 == 2 && !c.IsHTML() || c.Status/100 == 3 && c.IsImported()
+}
+
+// follow queues a redirect that a page needs, however its crawl first met it, and even if it is chosen. Once is enough, which ends any loop.
+func (p *planner) follow(c *collection.Capture, isLinked bool) {
+	if key := (redirect{p.numberOf(c), isLinked}); !p.followed[key] {
+		p.followed[key], p.memory = true, p.memory+neededBytes
+		p.unread = append(p.unread, redirectOf(c, isLinked))
+	}
 }
 
 // readWhenDue passes on an error, or else keeps the queue short.
@@ -279,7 +338,7 @@ func (p *planner) wantParts(page unreadPage, urls, files []string, hasScripts bo
 		p.scriptHosts[hostOf(index.URLPrefix(page.url))] = true
 	}
 	for n := 0; err == nil && n < len(urls); n++ {
-		err = p.want(index.Named(urls[n]), page.crawl, page.time, false)
+		err = p.want(index.Named(urls[n]), page.crawl, page.time, page.isLinked)
 	}
 	for n := 0; err == nil && p.Site.Has(page.url) && n < len(files); n++ {
 		if !p.Site.Has(files[n]) {
@@ -321,7 +380,7 @@ func (p *planner) queueGuests(id string) error {
 		return p.members[c.Crawl] != nil && c.URL == page.url && c.Kind != index.KindRevisit && !c.IsError(), nil
 	})
 	if err == nil && found {
-		page.places = slices.Compact([]index.Place{c.Place(c.Crawl), c.Payload(c.Crawl)})
+		page.places = placesIn(&c)
 		p.unread = append(p.unread, page)
 	} else if err == nil {
 		err = p.wantGuests(page, nil)
@@ -376,10 +435,27 @@ func (p *planner) addLoaded(id string) error {
 func (p *planner) wasLoaded(e *index.Entry) bool {
 	isFile := crawl.Entry{Path: e.Hops}.IsLinkedFile() && p.HasTime(e.Time)
 	switch {
+	case e.IsImported():
+		return p.HasTime(e.Time) && p.mayHaveLoaded(e)
 	case e.Failure != "", !e.IsEmbed() && !isFile:
 		return false
 	case p.Site.Has(e.Via), p.leadsOn[digestOf(e.Via)]:
 		return true
 	}
 	return !isFile && !e.IsHTML() && textTypes.MatchString(e.MIME) && p.scriptHosts[hostOf(e.URLKey())]
+}
+
+// mayHaveLoaded is wasLoaded for an imported capture, whose Via is the Referer of its request if it has any.
+// A browser tells other hosts only the origin of the page.
+func (p *planner) mayHaveLoaded(e *index.Entry) bool {
+	switch {
+	case e.IsHTML() && e.Method == "", e.Status/100 == 3: // A link may have led there.
+		return false
+	case textTypes.MatchString(e.MIME) && p.scriptHosts[hostOf(e.URLKey())]:
+		return true
+	case e.Via == "":
+		return false
+	}
+	isOrigin := e.Via == weburl.Origin(e.Via)+"/" && weburl.Origin(e.Via) != weburl.Origin(e.URL)
+	return p.Site.Has(e.Via) || p.leadsOn[digestOf(e.Via)] || isOrigin && p.scriptHosts[hostOf(index.URLPrefix(e.Via))]
 }

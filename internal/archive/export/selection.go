@@ -75,7 +75,7 @@ func (e *Exporter) OpenCollection(ctx context.Context, s Selection, giveUp <-cha
 	planned.plan = b.pieces[0].plan
 	tag := fmt.Sprintf("%x-%08x", planned.plan.digest, e.release)
 	j.selected, j.crawl.ID = &planned, fmt.Sprintf("%s-%.4x", s.Record.Name, planned.plan.digest)
-	planned.info = warc.Info(s.Record.Name, warcName(j.crawl), j.crawl.Created, nil)
+	planned.info = warc.SelectionInfo(s.Record.Name, warcName(j.crawl), j.crawl.Created, planned.plan.signedIn)
 	j.parts = []crawlPart{{Crawl: j.crawl, view: &archive.View{Version: int64(len(planned.info))}}}
 	return &Output{Tag: tag, AsOf: j.edition, job: j, format: FormatWACZ, stop: func() {}, release: func() {}}, nil
 }

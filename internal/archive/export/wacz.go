@@ -46,7 +46,7 @@ func (j job) sizeWithOriginals() (int64, error) {
 			return 0, err
 		}
 		if e := index.Decode(row.Value); e.IsRevisit() {
-			size += e.Payload("").Length
+			size += bytesOfOriginal(&e)
 		}
 	}
 	return size, nil

@@ -90,7 +90,7 @@ func (e *Entry) Referent() (url string, at time.Time, dated bool) {
 // A TitleFinder finds that of a page in the start of its response.
 type TitleFinder func(url string, response []byte) string
 
-// A Foreign reads one record after another. Of our own fields it believes only the marks of a script's GET and of a crawl that was signed in, which name no other record. The zero value is ready to use.
+// A Foreign reads one record after another. Of our own fields it believes only those that say no more than a request could, and the marks of a script's GET and of a crawl that was signed in. The zero value is ready to use.
 type Foreign struct {
 	Title TitleFinder // may be nil
 
@@ -99,7 +99,8 @@ type Foreign struct {
 
 	header, start []byte
 	unpaired      []exchangePart
-	read          int // records
+	label         *Entry // unless nil, the last record was that
+	read          int    // records
 }
 
 // Read reads a record, and writes the same to echo. It returns nil if that is no capture of an http or https
@@ -265,6 +266,8 @@ func (f *Foreign) describe(header fieldList, head string, body []byte) (exchange
 	kind := strings.ToLower(header.get("WARC-Type"))
 	if kind == warc.TypeRequest {
 		record.request = requestOf(head, body)
+	} else if kind == warc.TypeMetadata {
+		record.label = labelOf(header, f.start)
 	}
 	f.SawSignedIn = f.SawSignedIn || isSignedIn(header) || kind == warc.TypeRequest && hasCredentials(head)
 	if !slices.Contains([]string{warc.TypeResponse, warc.TypeResource, warc.TypeRevisit}, kind) {
@@ -275,11 +278,15 @@ func (f *Foreign) describe(header fieldList, head string, body []byte) (exchange
 		return record, err
 	}
 	e := &Entry{URL: url, Hops: HopImported, Digest: word(header.get("WARC-Payload-Digest")), Truncated: word(header.get("WARC-Truncated"))}
+	e.Via = viaOf(header.get(warc.FieldVia))
 	if header.get("WARC-Segment-Number") != "" {
 		return record, errSegments
 	}
 	if kind := word(header.get(warc.FieldPost)); strings.HasPrefix(kind, crawl.ByScript) {
 		e.BodyDigest = kind
+	}
+	if header.get(warc.FieldSeed) != "" && len(record.concurrent) > 0 { // Only our answers to POSTs name their requests. Downloads of format 14 lack those, and labels.
+		e.Method = http.MethodPost
 	}
 	_, status := warc.StatusLine(head)
 	if contentType, ok := fieldsOf(head).find("content-type"); ok {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive/warc"
 	"github.com/harborlight/fairshare/internal/crawl/post"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
 const (
@@ -23,7 +24,8 @@ type exchangePart struct {
 	id               string
 	concurrent       []string
 	capture, request *Entry
-	number           int // among the records that have been read
+	label            *Entry // the request of the next record
+	number           int    // among the records that have been read
 }
 
 func concurrentTo(header string) (ids []string) {
@@ -37,17 +39,42 @@ func concurrentTo(header string) (ids []string) {
 
 // requestOf gives a GET no method. The answer to any other request, such as a browser's OPTIONS, must not pass for the page.
 func requestOf(head string, body []byte) *Entry {
-	var e Entry
+	fields := fieldsOf(head)
+	e := Entry{Via: viaOf(fields.get("Referer"))}
 	method, _, _ := strings.Cut(head, " ")
-	switch method {
-	case http.MethodPost, http.MethodPut, http.MethodPatch:
-		e.SetPost(fieldsOf(head).get("Content-Type"), string(body[:min(len(body), post.MaxKeyedBytes)]))
-	case http.MethodHead, http.MethodOptions, http.MethodDelete:
-	default:
-		return &e
+	if hasBody(method) {
+		e.SetPost(fields.get("Content-Type"), string(body[:min(len(body), post.MaxKeyedBytes)]))
 	}
-	e.Method = strings.Clone(method)
+	if isKeyedMethod(method) {
+		e.Method = strings.Clone(method)
+	}
 	return &e
+}
+
+func hasBody(method string) bool {
+	return method == http.MethodPost || method == http.MethodPut || method == http.MethodPatch
+}
+
+func isKeyedMethod(method string) bool {
+	return hasBody(method) || method == http.MethodHead || method == http.MethodOptions || method == http.MethodDelete
+}
+
+// viaOf is empty unless a field names a page, without a password.
+func viaOf(field string) string {
+	if url, _ := targetOf(field); url != "" && weburl.Userinfo(url) == "" {
+		return url
+	}
+	return ""
+}
+
+// answer gives a capture what its request says.
+func (e *Entry) answer(request *Entry) {
+	if e.Via = cmp.Or(e.Via, request.Via); request.Method != "" {
+		e.Method, e.BodyDigest, e.Query, e.OddQuery = request.Method, request.BodyDigest, request.Query, request.OddQuery
+	}
+	if request.Method == http.MethodHead && e.Truncated == TruncatedPart { // Its head only says how long a GET's body is.
+		e.Truncated = ""
+	}
 }
 
 // belongsWith goes by the order of records only if they have no ids.
@@ -63,15 +90,13 @@ func (p exchangePart) belongsWith(later exchangePart) bool {
 func (f *Foreign) pair(next exchangePart) {
 	f.read++
 	next.number = f.read
+	if f.label != nil && next.capture != nil && next.capture.URL == f.label.URL {
+		next.capture.answer(f.label)
+	}
+	f.label = next.label
 	f.unpaired = slices.DeleteFunc(f.unpaired, func(p exchangePart) bool { return p.number < f.read-PairedWithin })
 	if i := slices.IndexFunc(f.unpaired, func(p exchangePart) bool { return p.belongsWith(next) }); i >= 0 {
-		capture, request := cmp.Or(f.unpaired[i].capture, next.capture), cmp.Or(f.unpaired[i].request, next.request)
-		if request.Method != "" {
-			capture.Method, capture.BodyDigest, capture.Query, capture.OddQuery = request.Method, request.BodyDigest, request.Query, request.OddQuery
-		}
-		if request.Method == http.MethodHead && capture.Truncated == TruncatedPart { // Its head only says how long a GET's body is.
-			capture.Truncated = ""
-		}
+		cmp.Or(f.unpaired[i].capture, next.capture).answer(cmp.Or(f.unpaired[i].request, next.request))
 		f.unpaired = slices.Delete(f.unpaired, i, i+1)
 	} else if next.capture != nil || next.request != nil {
 		f.unpaired = append(f.unpaired, next)

@@ -14,6 +14,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"hash/crc32"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -44,6 +45,7 @@ const (
 	FieldRoutes     = "Fairshare-Routes"      // that seeds name in it, likewise
 	FieldScripted   = "Fairshare-Scripted"    // "true" if only a script can make the request, likewise
 	FieldPost       = "Fairshare-Post"        // on a metadata record: the method, the digest and the query of a POST, which has no request record. On any: "script" for crawl.Apart
+	FieldAnswers    = "Fairshare-Answers"     // on a Label: the method of the request that the next record answers
 	FieldSeed       = "Fairshare-Seed"        // index into the crawl's seeds
 	FieldDuration   = "Fairshare-Fetch-Ms"    // on a response: milliseconds from WARC-Date to its end
 	FieldTitle      = "Fairshare-Title"       // on a response: the title of its page
@@ -145,6 +147,15 @@ func (h *Header) end(text []byte)         { h.text = append(text, "\r\n"...) }
 // fields may be empty. It depends on nothing but its arguments, not even on a compressor's
 // version, so every node agrees on the offsets of the records after it.
 func Info(crawlID, filename string, created time.Time, further []byte) []byte {
+	return info(crawlID, filename, created, further, false)
+}
+
+// SelectionInfo is Info for a file of records from several crawls. It says if any of those was signed in, which only their requests may show.
+func SelectionInfo(name, filename string, created time.Time, signedIn bool) []byte {
+	return info(name, filename, created, nil, signedIn)
+}
+
+func info(crawlID, filename string, created time.Time, further []byte, signedIn bool) []byte {
 	var fields Header
 	fields.Add("software", "fairshare")
 	fields.Add("format", "WARC File Format 1.1")
@@ -156,6 +167,24 @@ func Info(crawlID, filename string, created time.Time, further []byte) []byte {
 	var h Header
 	h.Begin(TypeInfo, ID(name[:]).withVersion(5), created)
 	h.Add("WARC-Filename", filename)
+	if signedIn {
+		h.Add(FieldSignedIn, "true")
+	}
+	return h.withFields(fields)
+}
+
+// Label returns the record that stands before a response whose request is not in the file. Its seed makes its id. Like Info, it is the same on every node.
+func Label(seed, url, method string, date time.Time, fields Header) []byte {
+	name := sha1.Sum([]byte(seed))
+	var h Header
+	h.Begin(TypeMetadata, ID(name[:]).withVersion(5), date)
+	h.Add("WARC-Target-URI", url)
+	h.Add(FieldAnswers, method)
+	return h.withFields(fields)
+}
+
+// withFields returns the whole record, with a block of fields.
+func (h *Header) withFields(fields Header) []byte {
 	h.Add("Content-Type", "application/warc-fields")
 	h.finish(int64(len(fields.text)), sha1.Sum(fields.text))
 	return storedMember(bytes.Join([][]byte{h.text, fields.text, []byte(recordEnd)}, nil))
@@ -177,11 +206,15 @@ func InfoFields(pairs ...string) []byte {
 	return fields.text
 }
 
-// storedMember wraps a text of under 64 KiB as a gzip member that is not compressed. No library
+// storedMember wraps a text as a gzip member that is not compressed. No library
 // does this for us, because the result's length fixes every later offset of an archive, and
 // so must not change with a library's version.
 func storedMember(text []byte) []byte {
-	member := append(appendBlockHeader([]byte(ownHeader), len(text), true), text...)
+	member, left := []byte(ownHeader), len(text)
+	for block := range slices.Chunk(text, math.MaxUint16) {
+		left -= len(block)
+		member = append(appendBlockHeader(member, len(block), left == 0), block...)
+	}
 	member = binary.LittleEndian.AppendUint32(member, crc32.ChecksumIEEE(text))
 	return binary.LittleEndian.AppendUint32(member, uint32(len(text)))
 }

@@ -22,6 +22,9 @@ import (
 // has made up for, a better one takes its place. A page's 404 stays, since that is what its site had. So does a capture that is blocked.
 func (r *request) choose(ctx context.Context, wanted *index.Entry, at time.Time, filter collection.Filter) (*collection.Capture, error) {
 	c, err := r.nearest(ctx, wanted, at, filter)
+	if err == nil && c.IsImported() && !r.blocks.coversEntry(&c.Entry) {
+		c, err = r.improveImported(ctx, wanted, at, c, filter)
+	}
 	if err != nil || r.blocks.coversEntry(&c.Entry) {
 		return c, err
 	} else if mended, found, err := r.captures.Mended(ctx, c, r.wantsEmbed(), filter); err != nil || found {

@@ -156,6 +156,9 @@ func (r *request) wantsEmbed() bool { return r.forViewer && !r.wantsPage() }
 // serveMemento answers 451 where the capture that the link means is blocked, and never shows another in its place.
 func (r *request) serveMemento(ctx context.Context, l link) error {
 	at, wanted := l.time(), index.Named(l.url)
+	if !r.wantsEmbed() {
+		r.cited = l.stamp
+	}
 	var body []byte
 	if r.Method == http.MethodPost {
 		var err error

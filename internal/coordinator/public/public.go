@@ -89,6 +89,7 @@ type request struct {
 	tenant, name string
 	secret       string   // of the replay link by which it comes, if any
 	hasToken     bool     // it comes by a replay link, and from a user who is signed in
+	cited        string   // the timestamp of its link, unless it is for an embed
 	wantsData    bool     // it comes from a program, which cannot read a page about a problem
 	forViewer    bool     // it comes from the viewer's service worker
 	booth        booth    // of the frame that relays it, if its user is signed in

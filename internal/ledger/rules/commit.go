@@ -28,7 +28,7 @@ func (s *Workers) Commit(t *Tx, leaseID string, commits []*wire.Commit, results 
 		return
 	}
 	t.depend(keyGenerations)
-	for i := 0; i < len(commits) && !t.Full() && !mustWait(t, commits[i]); i++ {
+	for i := 0; i < len(commits) && !t.Full() && !mustWait(t, commits[i]) && !s.crawls.awaitsSibling(t, commits[i]); i++ {
 		results[i] = s.commit(t, lease, commits[i])
 		results[i].BackedUp = s.backup.hasCrawl(wire.PartitionID(commits[i].Crawl).Crawl())
 	}
@@ -103,6 +103,9 @@ func samePosition(a, b *wire.Position) bool {
 // whyRejected says why a holder's commit may not advance its head, or returns "" if it may.
 func (s *Workers) whyRejected(t *Tx, c *crawlState, commit *wire.Commit) string {
 	from, to, maxPages := c.head.Position, commit.Position, c.spec.Limits.MaxPages
+	if c.spec.IsImport() { // Earlier releases let an import have a limit, which it cannot keep.
+		maxPages = nil
+	}
 	switch {
 	case to.Sequence <= from.GetSequence(), to.Sequence > from.GetSequence()+1 && !commit.CatchesUp:
 		return fmt.Sprintf("sequence %d does not follow %d", to.Sequence, from.GetSequence())
@@ -111,7 +114,7 @@ func (s *Workers) whyRejected(t *Tx, c *crawlState, commit *wire.Commit) string 
 	case to.Saved < from.GetSaved(), to.Failed < from.GetFailed(),
 		to.Discovered < from.GetDiscovered() && !c.isPart(), to.ArchiveBytes < from.GetArchiveBytes(): // A split takes pending URLs from a part.
 		return "a count would fall"
-	case c.state() == crawl.Cancelled && !onlyCounts(from, to):
+	case c.state() == crawl.Cancelled && (!onlyCounts(from, to) || dropsMarks(from.GetImport(), to.GetImport())):
 		return "the crawl is cancelled"
 	case c.isPart() && to.Saved > from.GetSaved() && commit.LimitVersion != c.record.LimitVersion:
 		return "its pages were granted before max_pages was lowered"

@@ -200,8 +200,11 @@ func (s *Crawls) Edit(t *Tx, id, key string, edit func(*crawl.Spec) error) error
 	spec = withinBounds(spec, limits)
 	spec.Seeds = slices.Clone(c.seeds)
 	spec = s.collections.Labelled(Crawl{Record: record, Spec: spec}, nil).Spec
+	unheeded := unheededBy(spec)
 	if err := edit(&spec); err != nil {
 		return err
+	} else if unheededBy(spec) != unheeded {
+		return fmt.Errorf("%w, so it has no limits and no scope", ErrImport)
 	}
 	if record.Collection, err = s.collections.collectionID(t, record.Tenant, spec.Collection); err != nil {
 		return err

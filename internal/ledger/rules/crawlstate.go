@@ -265,7 +265,7 @@ func (s *Crawls) putCrawl(t *Tx, id string, record *wire.CrawlRecord, head *wire
 	if crawl.State(record.State).Ended() {
 		s.keepBounds(t, id, record)
 	}
-	head = unconcluded(record, head)
+	head = s.withholdWithList(t, id, record, unconcluded(record, head))
 	s.putRecord(t, id, record)
 	t.put(keyHead+id, head)
 	old := s.byID[id]

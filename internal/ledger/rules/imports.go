@@ -23,6 +23,14 @@ func (c *crawlState) awaitsUpload() bool {
 	return c.spec.Import.From == crawl.FromUpload && c.head.Position.GetImport().GetFiles() == 0
 }
 
+// unheededBy returns the settings of a crawl that can be changed, and would change nothing.
+func unheededBy(spec crawl.Spec) string {
+	if !spec.IsImport() {
+		return ""
+	}
+	return string(compactJSON([]any{spec.Limits, spec.Scope.MaxDepth, append([]string{}, spec.Scope.Exclude...)}))
+}
+
 // enterNew is enter for a crawl that has just been submitted.
 func (a *Admission) enterNew(s Submission, record *wire.CrawlRecord) error {
 	head := &wire.Head{Partition: string(wire.FirstPartition(s.ID)), Token: s.token, Position: &wire.Position{}}

@@ -66,9 +66,10 @@ func (s *Collections) memberOf(c Crawl) *wire.Member {
 	return ownMember(c)
 }
 
-// IsSignedIn reports whether a crawl's captures may show what only its user should see. An import learns that from its records.
+// IsSignedIn reports whether a crawl's captures may show what only its user should see. An import learns that from its list's records.
 func (c Crawl) IsSignedIn() bool {
-	return c.Spec.IsSignedIn() || c.Head.GetPosition().GetImport().GetSignedIn()
+	state := c.Head.GetPosition().GetImport()
+	return c.Spec.IsSignedIn() || state.GetSignedIn() || state.GetAwaitsList()
 }
 
 func ownMember(c Crawl) *wire.Member {

@@ -72,7 +72,7 @@ func (s *Catalog) Retirable(now time.Time, r Retention, limit int) (due []*wire.
 	const early, maxBytes = 8, 32 << 20
 	var ended []*crawlState
 	for _, id := range slices.Concat(s.crawls.lists[listKey{"", crawl.Finished}], s.crawls.lists[listKey{"", crawl.Cancelled}]) {
-		if s.crawls.hasEndedForGood(s.crawls.byID[id]) && s.crawls.logged[id] == nil {
+		if s.crawls.hasEndedForGood(s.crawls.byID[id]) && s.crawls.logged[id] == nil && !s.crawls.hasOpenSibling(s.crawls.byID[id]) {
 			ended = append(ended, s.crawls.byID[id])
 		}
 	}

@@ -22,6 +22,8 @@ import (
 type holdings struct {
 	seeds [2]maphash.Seed
 	files map[[2]uint64]ranges
+
+	signedIn bool // some of the imports is
 }
 
 func (h holdings) key(text string) [2]uint64 {
@@ -67,14 +69,14 @@ func (h holdings) add(file *wire.ImportFile, held ranges) {
 
 // readHoldings passes over an import that has been deleted or is damaged, whose files are then fetched again.
 func (j *job) readHoldings(ctx context.Context, imports []string) (holdings, error) {
-	h := holdings{[2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}, map[[2]uint64]ranges{}}
+	h := holdings{seeds: [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}, files: map[[2]uint64]ranges{}}
 	for _, id := range imports {
 		m, err := j.Archives(id)(ctx)
 		for err == nil && m.Head.GetHolder() != "" && wait.Sleep(ctx, time.Second) { // It has just been cancelled, and may yet commit.
 			m, err = j.Archives(id)(ctx)
 		}
 		state := m.Head.GetPosition().GetImport()
-		if err == nil {
+		if h.signedIn = h.signedIn || state.GetSignedIn(); err == nil {
 			err = imported.EachStored(ctx, j.Store, state, func(file *wire.ImportFile, done bool) {
 				if !wasOfUnknownKind(file) {
 					h.add(file, indexedOf(file, done))

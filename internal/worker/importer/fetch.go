@@ -86,7 +86,7 @@ func (j *job) storeList(ctx context.Context, s *source, earlier holdings) error 
 			files, page, bytes = files+1, append(page, file), bytes+file.Size
 		}
 	}
-	if files+known == 0 && s.settings.Parts <= 1 {
+	if files+known == 0 && (s.settings.Parts <= 1 || s.listed == 0) {
 		return blameSource("the list has no files")
 	} else if len(page) > 0 {
 		if err := flush(); err != nil {
@@ -95,6 +95,10 @@ func (j *job) storeList(ctx context.Context, s *source, earlier holdings) error 
 	}
 	return j.commit(ctx, change{edit: func(p *wire.Position) error {
 		p.Import.Files, p.Import.Bytes, p.Import.Known = files, bytes, known
+		p.Import.SignedIn = p.Import.SignedIn || earlier.signedIn // It passes over the records that show this.
+		if s.unlisted > 0 {
+			warn(p, crawl.WarnFileUnlisted, fmt.Sprintf("the list counts %d files, and names %d", s.listed+s.unlisted, s.listed))
+		}
 		if files == 0 {
 			return nil
 		}

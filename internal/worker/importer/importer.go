@@ -49,6 +49,7 @@ type Config struct {
 	Dialer      *fetch.Dialer
 	UserAgent   func(crawl string) string
 	Reserve     func(_ context.Context, tenant string, cuts int, cut func()) (release func()) // see pipeline.Slots
+	Observe     func(tenant, crawl, url string, _ *fetch.Exchange, _ error)                   // see health.Web
 	CPU         *bulkhead.Scheduler
 	MemoryBytes int64
 	Log         *slog.Logger

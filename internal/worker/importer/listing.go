@@ -23,6 +23,9 @@ import (
 // A list is read up to maxReadings times to get all its files. Up to maxProbes other files tell whether a file's host is well.
 const maxReadings, maxProbes = 4, 8
 
+// maxShifts is how many other sizes of page are tried for the files that a list counts and does not name.
+const maxShifts = 2
+
 // An identity tells a listed file from the others.
 type identity [16]byte
 
@@ -40,9 +43,9 @@ func identityOf(file *wire.ImportFile) identity {
 }
 
 // walk reads the list's pages for as long as visit returns true.
-func (s *source) walk(ctx context.Context, visit func(url string, p page) bool) error {
+func (s *source) walk(ctx context.Context, first string, visit func(url string, p page) bool) error {
 	seen := map[[sha256.Size]byte]bool{}
-	for url, urlBytes := s.list, 0; ; urlBytes += len(url) {
+	for url, urlBytes := first, 0; ; urlBytes += len(url) {
 		key := sha256.Sum256([]byte(url))
 		if seen[key] || len(seen) == imported.MaxFiles || urlBytes > maxPageBytes {
 			return blameSource("the list's pages do not end")
@@ -61,6 +64,8 @@ func (s *source) walk(ctx context.Context, visit func(url string, p page) bool) 
 // A reading is what one pass through a list's pages has shown.
 type reading struct {
 	entries         int
+	pages, longest  int  // the latter in entries
+	twice           int  // entries that repeat one of their own page
 	least, latest   int  // of its counts
 	changed, shrank bool // its count. Only a file that leaves makes the pages skip another
 	met, added      bool // a known file, and a new one after that
@@ -75,6 +80,9 @@ func (r *reading) count(n int) {
 	}
 	r.latest = n
 }
+
+// lacks returns by how many files some different ones fall short of the list's count.
+func (r *reading) lacks(distinct int) int { return max(0, r.least-r.twice-distinct) }
 
 func (r *reading) see(isNew bool) {
 	r.entries++
@@ -94,44 +102,98 @@ func (r *reading) isEnough(before, after int) bool {
 }
 
 // files yields each of this import's files once. If the list's count shows that its pages have shifted, it reads them again.
+// It sets listed and unlisted once it has yielded all.
 func (s *source) files(ctx context.Context) iter.Seq2[*wire.ImportFile, error] {
 	return func(yield func(*wire.ImportFile, error) bool) {
 		s.pages = map[identity]string{}
-		others := map[identity]struct{}{}
-		distinct := func() int { return len(s.pages) + len(others) }
-		for range maxReadings {
-			var r reading
-			var failure error
-			wanted, known := true, distinct()
-			err := s.walk(ctx, func(url string, p page) bool {
-				if n, err := strconv.Atoi(strings.Trim(string(p.Count), `"`)); err == nil {
-					r.count(n)
-				}
-				for file, own := range s.entries(url, p) {
-					id, had := identityOf(file), distinct()
-					if own {
-						s.pages[id] = url
-					} else {
-						others[id] = struct{}{}
-					}
-					isNew := distinct() > had
-					r.see(isNew)
-					wanted = !own || !isNew || yield(file, nil)
-					if failure = s.makeRoom(ctx, distinct()); failure != nil || !wanted {
-						return false
-					}
-				}
-				return true
-			})
-			if err = cmp.Or(err, failure); err != nil && wanted {
-				yield(nil, err)
-			}
-			if err != nil || !wanted || r.isEnough(known, distinct()) {
-				return
-			}
+		l := lister{source: s, others: map[identity]struct{}{}, yield: yield}
+		if err := l.readAll(ctx); err != nil && err != errUnwanted {
+			yield(nil, err)
 		}
-		yield(nil, blameSource("the list keeps changing, or its count is more than the %d files that it gives", distinct()))
 	}
+}
+
+var errUnwanted = errors.New("no further file is wanted")
+
+// A lister has what all readings of a list have shown.
+type lister struct {
+	*source
+	others map[identity]struct{} // the files that are not this import's
+	yield  func(*wire.ImportFile, error) bool
+}
+
+func (l lister) distinct() int { return len(l.pages) + len(l.others) }
+
+func (l lister) readAll(ctx context.Context) error {
+	for range maxReadings {
+		known := l.distinct()
+		r, err := l.read(ctx, l.list)
+		if err != nil {
+			return err
+		} else if r.isEnough(known, l.distinct()) {
+			err = l.readShifted(ctx, &r)
+			l.listed, l.unlisted = l.distinct(), r.lacks(l.distinct())
+			return err
+		}
+	}
+	return blameSource("the list keeps changing, or its count is more than the %d files that it gives", l.distinct())
+}
+
+// readShifted looks for what a reading lacks on shorter pages. Of two files that tie in the server's order
+// at a page's end, one may be on both pages and the other on neither, however often they are read.
+func (l lister) readShifted(ctx context.Context, r *reading) error {
+	for size := r.longest - 1; r.pages > 1 && size >= max(1, r.longest-maxShifts) && r.lacks(l.distinct()) > 0; size-- {
+		if _, err := l.read(ctx, withPageSize(l.list, size)); errors.As(err, new(sourceError)) { // The server need not know that parameter.
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// withPageSize leaves the other parameters as they are written.
+func withPageSize(list string, size int) string {
+	path, query, _ := strings.Cut(list, "?")
+	kept := slices.DeleteFunc(strings.Split(query, "&"), func(p string) bool { return p == "" || strings.HasPrefix(p, "page_size=") })
+	return path + "?" + strings.Join(append(kept, fmt.Sprint("page_size=", size)), "&")
+}
+
+// read goes once through the pages from a first, and yields the files that are new.
+func (l lister) read(ctx context.Context, first string) (r reading, _ error) {
+	var failure error
+	err := l.walk(ctx, first, func(url string, p page) bool {
+		failure = l.readPage(ctx, &r, url, p)
+		return failure == nil
+	})
+	return r, cmp.Or(err, failure)
+}
+
+func (l lister) readPage(ctx context.Context, r *reading, url string, p page) error {
+	if n, err := strconv.Atoi(strings.Trim(string(p.Count), `"`)); err == nil {
+		r.count(n)
+	}
+	onPage, before := map[identity]bool{}, r.entries
+	for file, own := range l.entries(url, p) {
+		id, had := identityOf(file), l.distinct()
+		if own {
+			l.pages[id] = url
+		} else {
+			l.others[id] = struct{}{}
+		}
+		if onPage[id] {
+			r.twice++
+		}
+		isNew := l.distinct() > had
+		onPage[id] = true
+		if r.see(isNew); own && isNew && !l.yield(file, nil) {
+			return errUnwanted
+		} else if err := l.makeRoom(ctx, l.distinct()); err != nil {
+			return err
+		}
+	}
+	r.pages, r.longest = r.pages+1, max(r.longest, r.entries-before)
+	return nil
 }
 
 // makeRoom is called as a list's entries grow to some number.
@@ -210,7 +272,7 @@ func (s *source) obtain(ctx context.Context, file *wire.ImportFile, use func(io.
 func (s *source) servesOthers(ctx context.Context, origin string, but identity) (serves bool) {
 	defer s.shrink()
 	probes := 0
-	err := s.walk(ctx, func(url string, p page) bool {
+	err := s.walk(ctx, s.list, func(url string, p page) bool {
 		for file := range s.entries(url, p) {
 			i := slices.IndexFunc(file.Locations, func(location string) bool { return weburl.Origin(location) == origin })
 			if i >= 0 && identityOf(file) != but && !serves && probes < maxProbes {

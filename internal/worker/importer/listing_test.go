@@ -161,3 +161,23 @@ func TestATenantsLargeListsAreReadOneAtATime(t *testing.T) {
 		}
 	})
 }
+
+func TestAFileThatATieAtAPagesEndHidesIsFoundOnShorterPages(t *testing.T) {
+	for heedsSize, want := range map[bool]int{true: 6, false: 5} {
+		s := sourceAt(func(r *http.Request) (int, string) {
+			if heedsSize && r.URL.Query().Has("page_size") {
+				r.URL.Path = "/3"
+			}
+			names := strings.Split("abcdef", "")
+			if r.URL.Path == "/2" {
+				names[1], names[2] = names[2], names[1]
+			} else if r.URL.Path == "/3" {
+				names[2], names[3] = names[3], names[2]
+			}
+			return http.StatusOK, listPage(r, names, 0)
+		})
+		if files, got := listOf(t.Context(), s); len(files) != want || s.unlisted != 6-want {
+			t.Errorf("got %s, and %d are said to be missing", got, s.unlisted)
+		}
+	}
+}

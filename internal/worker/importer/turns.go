@@ -34,6 +34,7 @@ type turns struct {
 	permit  Permit
 	locate  func(ctx context.Context, url string) (address string)
 	reserve func(_ context.Context, cuts int, cut func()) (release func()) // nil if the worker has no place
+	observe func(url string, err error)                                    // takes the outcome of a request that was not cut short
 
 	cuts int // of the present file
 }
@@ -55,6 +56,9 @@ func (t *turns) RoundTrip(r *http.Request) (*http.Response, error) {
 	body.watchdog = time.AfterFunc(stallTimeout, func() { cancel(errStalled) })
 	go t.watch(turn, release, body, t.permit.Context())
 	response, err := t.next.RoundTrip(r.WithContext(ctx))
+	if cause := context.Cause(ctx); cause == nil || cause == errStalled {
+		t.observe(url, err)
+	}
 	if err != nil {
 		err = body.explain(err)
 		body.end()

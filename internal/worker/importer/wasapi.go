@@ -71,6 +71,8 @@ type source struct {
 
 	pages map[identity]string   // the URL of the page on which each of this part's files was last seen
 	fresh map[identity][]string // the locations on the page that was last read again
+
+	listed, unlisted int // the different files of all parts, and how many more the list counts
 }
 
 // newSource returns a source whose table the caller must close.
@@ -86,7 +88,8 @@ func (j *job) newSource(spec *crawl.Spec) *source {
 		}
 		return func() { release(); j.slotUs.Add(time.Since(began).Microseconds()) }
 	}
-	s.turns = turns{wake: wait.NewSignal(), permit: j.lease.Permit, locate: j.Dialer.Locate, reserve: reserve, next: strict.Transport(&http.Transport{
+	observe := func(url string, err error) { j.Observe(j.Owner.GetTenant(), j.Crawl, url, new(fetch.Exchange), err) }
+	s.turns = turns{wake: wait.NewSignal(), permit: j.lease.Permit, locate: j.Dialer.Locate, reserve: reserve, observe: observe, next: strict.Transport(&http.Transport{
 		Proxy: j.Dialer.Proxy, DialContext: j.Dialer.DialContext, TLSHandshakeTimeout: fetch.ConnectTimeout,
 		DisableCompression: true, DisableKeepAlives: true, MaxResponseHeaderBytes: 64 << 10,
 	})}
@@ -148,7 +151,7 @@ func (s *source) try(ctx context.Context, address string, use func(io.Reader) er
 	}
 	response, err := (&http.Client{Transport: s}).Do(request)
 	if err != nil { // Its URL may be signed, and is not shown.
-		return 0, troubleUnless(errors.Is(err, fetch.ErrRefused) || errors.Is(err, fetch.ErrTunnelRefused), cmp.Or(errors.Unwrap(err), err))
+		return 0, troubleUnless(errors.Is(err, fetch.ErrRefused) || errors.Is(err, fetch.ErrTunnelRefused), explain(cmp.Or(errors.Unwrap(err), err)))
 	}
 	defer response.Body.Close()
 	if status := response.StatusCode; status != http.StatusOK {
@@ -157,9 +160,17 @@ func (s *source) try(ctx context.Context, address string, use func(io.Reader) er
 	}
 	body := &counter{Reader: response.Body}
 	if err = use(body); err != nil && unlessEOF(body.err) != nil {
-		err = sourceError{fmt.Errorf("it broke off after %d bytes: %w", body.n, body.err), troubleTries}
+		err = sourceError{fmt.Errorf("it broke off after %d bytes: %w", body.n, explain(body.err)), troubleTries}
 	}
 	return 0, err
+}
+
+// explain leaves the worker's addresses out of an error that a tenant may read.
+func explain(err error) error {
+	if errors.Is(err, errCut) {
+		return err
+	}
+	return fetch.Explain(err)
 }
 
 // retryAfter is for how long a refusal asks us to stay away.

@@ -146,6 +146,7 @@ const warnings = {
   unsupported_scheme: "Links by ftp or the like",
   file_in_parts: "Captures with only a part of their file",
   file_broken: "Files that are broken",
+  file_unlisted: "Files that the list counts and does not name",
   file_missing: "Files that could not be fetched",
   damaged: "Damaged parts of the archive",
 };

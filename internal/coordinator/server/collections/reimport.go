@@ -3,6 +3,7 @@ package collections
 // This file lets a WASAPI list be imported again, without doubling what has arrived.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,9 +59,11 @@ func (s *Service) followEarlier(ctx context.Context, caller httpapi.Caller, spec
 				spec.Import.After = append(spec.Import.After, c.ID)
 			}
 		case !c.Import.Overlaps(spec.Import):
-		case c.State == crawl.Paused && c.Files.Total == 0: // It could not read the list, as with a wrong password, and must not be resumed after this one.
+		case mayLackPassword(c): // It must not be resumed after this one.
 			if _, err := s.cfg.Ledger.Cancel(ctx, ledger.Tidying(), c.ID); errors.Is(err, ledger.ErrUnavailable) {
 				return same, err
+			} else if c.Files.Total > 0 && !ledger.Ask(s.cfg.Ledger, (*rules.Checks).HasOwnDamage, c.ID) {
+				spec.Import.After = append(spec.Import.After, c.ID)
 			}
 		case max(c.Import.Parts, 1) == max(spec.Import.Parts, 1):
 			return c, nil
@@ -72,6 +75,12 @@ func (s *Service) followEarlier(ctx context.Context, caller httpapi.Caller, spec
 		return same, fmt.Errorf("%w: the collection has more than %d imports of this list; use another", ledger.ErrRefused, maxEarlierImports)
 	}
 	return same, nil
+}
+
+// mayLackPassword reports whether an import is paused in a way that other headers may mend. Its own cannot be changed.
+func mayLackPassword(c api.Crawl) bool {
+	reason := *cmp.Or(c.Reason, new(""))
+	return c.State == crawl.Paused && (c.Files.Total == 0 || reason == crawl.ReasonSource || reason == crawl.ReasonSecret)
 }
 
 // listImportsIn returns a collection's imports of lists.

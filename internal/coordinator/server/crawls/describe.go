@@ -95,7 +95,7 @@ func limitedBy(c api.Crawl) string {
 		return "It was suspended. Resume it to carry on."
 	case crawl.Paused:
 		if c.Files != nil && c.Files.Problem != "" {
-			return "Its WASAPI server has failed it: " + c.Files.Problem + ". Resume it once that is mended."
+			return "Its WASAPI server has failed it: " + c.Files.Problem + ". Resume it once that is mended. If the password has changed, import the list again with the new one."
 		}
 		return whyPaused(c.Reason)
 	case crawl.Running:

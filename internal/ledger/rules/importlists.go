@@ -1,0 +1,89 @@
+package rules
+
+// One record can show that all files of a list are from a crawl that was signed in. So the imports of one list into one
+// collection, its siblings, are withheld together. One that ends before the others is withheld until the last has ended.
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// siblings returns the other imports of a crawl's list, as far as they are in some states. The empty state stands for all.
+func (s *Crawls) siblings(c *crawlState, states ...crawl.State) (found []*crawlState) {
+	if c == nil || c.spec.Import.From != crawl.FromWASAPI {
+		return nil
+	}
+	for _, state := range states {
+		for _, id := range s.lists[listKey{c.record.Tenant, state}] {
+			other := s.byID[id]
+			if other.spec.Import.From == crawl.FromWASAPI && id != c.id && other.record.Collection == c.record.Collection && slices.Equal(other.seeds, c.seeds) {
+				found = append(found, other)
+			}
+		}
+	}
+	return found
+}
+
+// hasOpenSibling reports whether a crawl must stay in the ledger, for a sibling whose end depends on it or changes it.
+func (s *Crawls) hasOpenSibling(c *crawlState) bool {
+	return len(s.siblings(c, crawl.Queued, crawl.Running, crawl.Suspended, crawl.Paused)) > 0
+}
+
+// awaitsSibling reports whether a commit must wait for the next decision, in order to see what this one does to a sibling.
+func (s *Crawls) awaitsSibling(t *Tx, commit *wire.Commit) bool {
+	return commit.Ending != wire.Ending_KEEP &&
+		slices.ContainsFunc(s.siblings(s.byID[commit.Crawl], ""), func(c *crawlState) bool { return t.writes(keyHead + c.id) })
+}
+
+// withholdWithList returns the head that a crawl is to have with a record. If an import ends with that, it also settles its siblings.
+func (s *Crawls) withholdWithList(t *Tx, id string, record *wire.CrawlRecord, head *wire.Head) *wire.Head {
+	c := s.byID[id]
+	if c == nil || c.spec.Import.From != crawl.FromWASAPI || !crawl.State(record.State).Ended() || record.State == c.record.State {
+		return head
+	}
+	siblings := s.siblings(c, "")
+	signedIn, isOpen := head.Position.GetImport().GetSignedIn(), false
+	for _, other := range siblings {
+		t.depend(keyHead + other.id)
+		signedIn, isOpen = signedIn || other.head.Position.GetImport().GetSignedIn(), isOpen || !other.state().Ended()
+	}
+	for _, other := range siblings {
+		state := other.head.Position.GetImport()
+		hasReadAll := other.state() == crawl.Finished && other.spec.Import.Parts <= 1 // What the list has gained since says nothing about it.
+		changes := signedIn && !state.GetSignedIn() && !hasReadAll || state.GetAwaitsList() && (signedIn || !isOpen)
+		if changes && other.state().Ended() && !t.writes(keyHead+other.id) && !s.collections.catalog.IsDeleted(other.id) {
+			s.settleSibling(t, other, signedIn)
+		}
+	}
+	return withMarks(head, signedIn, isOpen && !signedIn)
+}
+
+func (s *Crawls) settleSibling(t *Tx, c *crawlState, signedIn bool) {
+	was := Crawl{ID: c.id, Record: c.record, Spec: c.spec, Head: c.head}
+	now := was
+	now.Head = withMarks(c.head, signedIn, false)
+	t.put(keyHead+c.id, now.Head)
+	if !t.writes(keyMember + c.record.Collection + "/" + c.id) {
+		s.collections.setMember(t, c.record.Collection, c.id, s.collections.memberOf(was), s.collections.memberOf(now))
+	}
+}
+
+func withMarks(head *wire.Head, signedIn, awaitsList bool) *wire.Head {
+	state := head.Position.GetImport()
+	if state == nil || state.SignedIn == signedIn && state.AwaitsList == awaitsList {
+		return head
+	}
+	head = copyHead(head)
+	head.Position = proto.CloneOf(head.Position)
+	head.Position.Import.SignedIn, head.Position.Import.AwaitsList = signedIn, awaitsList
+	return head
+}
+
+// dropsMarks recognises a late commit of a holder that does not know how its import has ended.
+func dropsMarks(from, to *wire.Import) bool {
+	return from.GetSignedIn() && !to.GetSignedIn() || from.GetAwaitsList() && !to.GetAwaitsList()
+}
