@@ -310,3 +310,21 @@ func TestASitesDownloadHasTheFilesThatAnotherSitesScriptOrLinkLedToFirst(t *test
 		}
 	})
 }
+
+func TestADownloadOfSomeDatesHasTheLinkedFilesOfEarlierDates(t *testing.T) {
+	t.Parallel()
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		files := n.open(outlet{special: map[string][2]string{"/budget.pdf": {"application/pdf", "%PDF-1.4"}}})
+		town := n.open(outlet{special: map[string][2]string{}})
+		n.links(town, "/", files.url("/budget.pdf"), "/old")
+		n.links(town, "/old")
+		n.crawl(town, onlyNew)
+		time.Sleep(time.Minute)
+		since := "from=" + time.Now().UTC().Format("20060102150405")
+		n.crawl(town, onlyNew)
+		n.wantCaptures(files.url("/budget.pdf"), 1)
+		for _, query := range []string{since, since + "&site=" + town.host} {
+			n.wantListed(n.downloadNews(query).listed, town.url("/"), files.url("/budget.pdf"))
+		}
+	})
+}

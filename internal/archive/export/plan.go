@@ -341,7 +341,8 @@ func (p *planner) wantParts(page unreadPage, urls, files []string, hasScripts bo
 		err = p.want(index.Named(urls[n]), page.crawl, page.time, page.isLinked)
 	}
 	for n := 0; err == nil && p.Site.Has(page.url) && n < len(files); n++ {
-		if !p.Site.Has(files[n]) {
+		// A file on another host belongs to the page whatever its date, also if no site was chosen.
+		if !p.Site.Has(files[n]) || hostOf(index.URLPrefix(files[n])) != hostOf(index.URLPrefix(page.url)) {
 			err = p.want(index.Named(files[n]), page.crawl, page.time, true)
 		}
 	}
