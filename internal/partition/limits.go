@@ -239,6 +239,9 @@ func (p *budget) dropLink(t *task, why crawl.Skip) {
 	if p.chains.settle(t); why == p.limits.reached {
 		return
 	}
+	if frontier.IsSecondTry(t.item.Entry) {
+		p.frontier.SetAside(t.item.Entry)
+	}
 	p.counts.Skips[string(why)]++
 	p.exemptAsEmbed(t.item.Entry)
 	p.backlog.notes.dropLink(t.item.Entry, p.spec.Collection != "")

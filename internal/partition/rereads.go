@@ -69,6 +69,7 @@ func (r *Rereading) FetchAgain(page int, seed int64) bool {
 	}
 	r.locked(func(p *intake) {
 		if p.rereads.Found(page) != 0 {
+			p.rereads.ReviewFor(r.Pages[page])
 			p.admitToRefetch(r.Pages[page], strconv.FormatInt(seed, 10))
 		}
 	})

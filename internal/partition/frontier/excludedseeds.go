@@ -5,6 +5,7 @@ package frontier
 // This file calls them all seeds, since they return without a page that links to them.
 
 import (
+	"strconv"
 	"strings"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -19,9 +20,9 @@ type excludedSeeds struct {
 }
 
 // SetAside keeps an excluded seed for ReviewSeed. The caller must still call Done for its item.
-// A seed that has come from FetchAgain is not kept, since it could not return under a new key.
+// Of the URLs from FetchAgain it keeps only second tries. Any other gets a new key if it is added again, and would be saved twice.
 func (f *Frontier) SetAside(seed crawl.Entry) {
-	if strings.HasPrefix(seed.Details.Get(crawl.Spared), fetchedAgain) {
+	if strings.HasPrefix(seed.Details.Get(crawl.Spared), fetchedAgain) && !IsSecondTry(seed) {
 		return
 	}
 	f.locked(func() {
@@ -57,12 +58,35 @@ func (f *Frontier) ReviewSeed(isExcluded func(url string) bool) (reviewed bool) 
 				f.queueAgain(item.Entry, setAside)
 			} else {
 				s.returned++
-				f.addOwn(toFollow, nextKey(item.Entry, true))
+				f.addOwn(toFollow, returning(item.Entry))
 			}
 			f.done(item)
 		}
 	})
 	return reviewed
+}
+
+// IsSecondTry reports whether an entry has come from FetchAgain for a failure that has a record, and is named after that record's seed.
+// Each further addition of its URL finds the same record, and so the same key. So whatever drops it without a record must set it aside.
+func IsSecondTry(e crawl.Entry) bool {
+	failure, isAgain := strings.CutPrefix(e.Details.Get(crawl.Spared), fetchedAgain)
+	failure, _, _ = strings.Cut(failure, returnsMark)
+	_, err := strconv.ParseInt(failure, 10, 64)
+	return isAgain && err == nil
+}
+
+// returnsMark stands between a second try's name and how often it has returned.
+const returnsMark = "+"
+
+// returning gives an entry that was set aside its next key.
+func returning(e crawl.Entry) crawl.Entry {
+	if !IsSecondTry(e) {
+		return nextKey(e, true)
+	}
+	name, returns, _ := strings.Cut(e.Details.Get(crawl.Spared), returnsMark)
+	n, _ := strconv.Atoi(returns) // Zero stands for none.
+	e.Details = e.Details.With(crawl.Spared, name+returnsMark+strconv.Itoa(n+1))
+	return underKey(e, 0, false)
 }
 
 func (s excludedSeeds) append(b []byte) []byte {

@@ -72,6 +72,8 @@ type Queue struct {
 	failures  int       // of jobs, in a row
 	notBefore time.Time // but for this, after an error
 
+	reviewedFor string // the crawl.AddedAt of the last addition that has begun a review
+
 	stalled stalled
 	sweep   sweep
 }
@@ -194,6 +196,14 @@ func (q *Queue) Found(page int) frontier.Reason {
 	return item.Again
 }
 
+// ReviewFor is for an added seed that is to be fetched again. A limit may have set its second try aside, so that is reviewed, once for each addition.
+func (q *Queue) ReviewFor(seed crawl.Entry) {
+	if addition := seed.Details.Get(crawl.AddedAt); addition != q.reviewedFor {
+		q.reviewedFor = addition
+		q.frontier.BeginSeedReview()
+	}
+}
+
 // Listed takes the pages that the job has found up to an offset.
 func (q *Queue) Listed(now time.Time, pages []crawl.Entry, end int64) {
 	q.frontier.ReadAgain(pages...)
@@ -218,7 +228,8 @@ func (q *Queue) End(now time.Time, whole bool) {
 	q.restEnds = now.Add(q.rest)
 	othersWait := q.queued(q.frontier.Stats()) > maxInHand
 	fetched := map[string]bool{}
-	if stats := q.frontier.Stats(); job.final && (stats.Reviewing || stats.Pending+stats.Unsieved > 0) && job.hasAddedSeed() {
+	stats, mayReturn := q.frontier.Stats(), job.hasAddedSeed() || q.frontier.CountSetAside() > 0
+	if job.final && mayReturn && (stats.Reviewing || stats.Pending+stats.Unsieved > 0) {
 		job.final, job.stopped = false, false // An exclusion may have been lifted meanwhile.
 	}
 	for _, item := range job.items {
@@ -228,8 +239,14 @@ func (q *Queue) End(now time.Time, whole bool) {
 		}
 		switch {
 		case job.final && !job.stopped && q.release(item):
-			// A seed that was set aside for its exclusion returns by that way alone, or it would be saved twice.
-			if item.Again&frontier.AddedAgain != 0 && !fetched[item.URL] && !job.excluded(item.URL) {
+			switch {
+			case item.Again != frontier.WiderScope && job.excluded(item.URL):
+				// A part of a divided crawl goes on while it is idle, and the exclusion may yet be lifted.
+				// The better way then returns under the same key as the first, so the URL is saved once.
+				way := item.Entry
+				way.Details = way.Details.With(crawl.AddedAt, "")
+				q.frontier.SetAside(way)
+			case item.Again&frontier.AddedAgain != 0 && !fetched[item.URL]:
 				fetched[item.URL] = true
 				q.frontier.FetchAgain(item.Entry, "before "+item.Details.Get(crawl.AddedAt))
 			}
