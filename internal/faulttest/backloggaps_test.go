@@ -300,7 +300,10 @@ func TestAWatchGetsThePendingSeedsOfACrawlThatIsMovedIn(t *testing.T) {
 		n.call("POST /v1/crawls", fmt.Sprintf(`{"seeds": [%s], "limits": {"max_pages": 4}}`, strings.Join(seeds, ",")), &c)
 		n.move(n.ended(c), "news")
 		n.wantAskedFor(o, "/story/20", false)
-		n.crawl(o, onlyNew)
+		isOfGaps := func(w api.Warning) bool { return w.Code == crawl.WarnBacklogGaps }
+		if run := n.crawl(o, onlyNew); !slices.ContainsFunc(run.Warnings, isOfGaps) {
+			n.Errorf("the first run warns only %v", run.Warnings)
+		}
 		var breach error
 		if n.timesAsked(o, "/story/20") == 0 {
 			breach = fmt.Errorf("the run has not asked for %s", o.url("/story/20"))

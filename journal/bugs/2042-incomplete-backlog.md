@@ -13,6 +13,8 @@ For the cases that are left, a run still searches the earlier runs, and warns `b
 
 A crawl that is moved in was once reported to be passed over if it is older than the watch's last run. `TestAWatchSearchesACrawlThatIsMovedInAndOlderThanItsRuns` does not show that, after 1 or 12 runs.
 
+A watch's first run warns too, if a crawl that was moved in had been cut short. Storing each cut crawl's pending URLs as the last record of its WARC would mend the rest, and has not been built. A cancelled crawl has no holder that could write the record, and a backlog has no entries for seeds.
+
 **Cost.** The run cannot tell whether anything is missing, so a watch also warns after a harmless deletion or move.
 
 **Test.** `TestLinksThatASeedsScriptWroteComeBackWhenTheRunThatSavedThemLeaves`, `TestAShallowWatchKeepsItsPagesWhenADeeperCrawlIsDeleted`, `TestAWatchDoesNotFetchAgainWhatOnlyDeletedRunsKnewOf` and `TestARunWarnsOnceIfItsBacklogMayBeIncomplete` in `internal/faulttest`. `TestLinksThatASeedsScriptWroteFollowTheirCrawlIntoACollection` and `TestLinksThatASeedsScriptWroteOutlastTheLossOfEveryCopyOfTheBacklog` show the search. So do `TestAWatchGetsWhatACrawlOfOtherSeedsHadLeftPendingBeforeItWasMovedIn` and `TestAWatchTakesNothingFromACrawlThatHasLeftAgainOrLiesOutsideItsScope`. `TestAWatchGetsThePendingSeedsOfACrawlThatIsMovedIn` is expected to fail.

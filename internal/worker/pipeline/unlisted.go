@@ -59,7 +59,7 @@ func (s *sifter) searchUnlisted(seed crawl.Entry, recent []collection.Capture) {
 	if slices.ContainsFunc(unlisted, func(r unlistedRun) bool {
 		return r.Head.BacklogMark != "" && r.Head.BacklogMark != s.backlogMark(recent)
 	}) {
-		s.result.Warnings = append(s.result.Warnings, string(crawl.WarnBacklogGaps))
+		s.warnOfGaps()
 	}
 	q := &unlistedSearch{s, seed, s.listedDepths(), map[string]uint32{}, 0}
 	defer s.memory.Charge(memory.Records, int64(32*len(q.known))).Release()
@@ -94,11 +94,20 @@ func (s *sifter) searchUnlisted(seed crawl.Entry, recent []collection.Capture) {
 	}
 }
 
+func (s *sifter) warnOfGaps() {
+	if code := string(crawl.WarnBacklogGaps); !slices.Contains(s.result.Warnings, code) {
+		s.result.Warnings = append(s.result.Warnings, code)
+	}
+}
+
 // searchArrival takes up what a crawl that was moved in has left on the seed's share of its pages. It counts as a run before so many others.
 func (q *unlistedSearch) searchArrival(id string, share func(page string) bool, runsSince int) {
 	run := q.open(q.seed, id)
 	if run == nil {
 		return
+	}
+	if run.Cut { // No page shows a seed that it has left pending.
+		q.warnOfGaps()
 	}
 	within := func(rows []string) []string {
 		return slices.DeleteFunc(slices.Clone(rows), func(row string) bool {
