@@ -61,6 +61,7 @@ Each asserted that pruning or deleting erases a copy. `pruneRuns`, which most of
 | `TestKeepDaysKeepsAnArticleThatWasFirstFoundAsAnEmbed`, `TestKeepDaysKeepsTheEmbedThatALaterRunFetchedForAnArticle` | they wait for the list of pruned runs, and not for a capture to go |
 | `TestABackupGetsWhatKeepDaysHasLeftAndNoRecordTwice` | it no longer waits for thinning |
 | `TestAnImportedRevisitKeepsItsOriginalAndNothingElseOfThatImportIsShown` | the twin is held, and goes with the revisit |
+| `TestMendingAnImportNeitherDoublesNorBlamesOneThatOnlyReliesOnIt` | the damaged import is held until it is discarded |
 | `TestRunsThatKeepDaysHasKeptTakeNoRoomInTheLedger` | `DELETE` of a pruned run no longer gets 404 |
 | `TestKeepDaysNeedNotRecogniseABadPage` | it follows exact links. The 404 after a challenge now stays, and replay prefers it, as it does without pruning |
 

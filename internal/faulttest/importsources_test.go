@@ -279,6 +279,9 @@ func TestMendingAnImportNeitherDoublesNorBlamesOneThatOnlyReliesOnIt(t *testing.
 		if n.wantCaptures("http://old.test/new", 1); n.verifiesAsDamaged(second.ID) {
 			n.Error("the second is still called damaged")
 		}
+		time.Sleep(10 * time.Minute)
+		n.wantHeld(first.ID, "damage")
+		n.call("DELETE /v1/crawls/"+first.ID+"?discard=true", "", nil)
 		n.await("the first is erased", func() bool { return n.storedBytes("warc/"+first.ID) == 0 })
 	})
 }

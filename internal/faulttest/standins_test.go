@@ -362,3 +362,21 @@ func TestKeepDaysLeavesBothNeighboursOfAnEditionThatLacksALink(t *testing.T) {
 		n.wantCaptures(o.url("/"), 4)
 	})
 }
+
+func TestADeletedCrawlKeepsAnOriginalWhoseCopyIsDamaged(t *testing.T) {
+	t.Parallel()
+	for _, isNoticed := range []bool{false, true} {
+		bothRetentions(t, func(n *newsroom) {
+			originals, _ := n.importRevisited()
+			twin := n.imported("c.warc", foreignRecord("response", "http://old.test/", someDigest, htmlOK+"\r\npage"))
+			time.Sleep(10 * time.Minute)
+			if n.lose("warc/"+twin.ID+"/import-", ""); isNoticed && !n.verifiesAsDamaged(twin.ID) {
+				n.Fatal("the copy is called sound")
+			}
+			n.delete(originals)
+			if time.Sleep(15 * time.Minute); n.storedBytes("warc/"+originals.ID) == 0 {
+				n.Error("the only sound original is erased")
+			}
+		})
+	}
+}

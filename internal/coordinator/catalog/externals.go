@@ -100,7 +100,7 @@ func (c Catalog) addReferences(ctx context.Context, source string, g *wire.Exter
 		switch referrer, err := c.At(c.consistency.Synced()).Needed(ctx, "", id); {
 		case errors.Is(err, ledger.ErrNoCrawl), ledger.Ask(c.Ledger, (*rules.Collections).IsUnlisted, id):
 			ended = append(ended, id)
-		case err == nil && len(reference.Embeds) == 0 && ledger.Ask(c.Ledger, (*rules.Checks).HasOwnDamage, source) && c.hasAllOriginals(ctx, referrer): // or its alert would never end
+		case err == nil && isOfOriginals(reference) && c.isGivenUp(source) && c.hasAllOriginals(ctx, referrer):
 			ended = append(ended, id)
 		case err == nil:
 			byCollection[referrer.Record.Collection] = append(byCollection[referrer.Record.Collection], reference)
@@ -113,6 +113,12 @@ func (c Catalog) addReferences(ctx context.Context, source string, g *wire.Exter
 		}
 	}
 	return ended, nil
+}
+
+// isGivenUp reports whether a deleted crawl is damaged, and its user has discarded it. Otherwise its alert could never end.
+// It takes the user's word, since the rest of the crawl may be sound, and the other copy damaged too.
+func (c Catalog) isGivenUp(id string) bool {
+	return ledger.View(c.Ledger, func(s *rules.State) bool { return s.Checks.HasOwnDamage(id) && s.Catalog.WantsDiscard(id) })
 }
 
 func (c Catalog) addRetiredNeeds(ctx context.Context, id string, g *wire.ExternalSource, byCollection map[string][]*wire.Need) error {

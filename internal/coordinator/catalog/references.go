@@ -360,13 +360,13 @@ func (m *match) formerNeighbours(ctx context.Context, deleted []string) ([]*coll
 }
 
 // hasAllOriginals reports whether an import's collection has a sound and open original for each of its revisits.
-// That ends its reference to a source which is damaged. It counts on no external source, since that is not matched when it leaves.
+// That ends its reference to a damaged source that has been discarded. It counts on no external source, since that is not matched when it leaves.
 func (c Catalog) hasAllOriginals(ctx context.Context, referrer ledger.Crawl) bool {
 	m := &match{Catalog: c, indexes: archive.NewIndex(c.Store, matchedIndexBytes)}
 	home := m.home(referrer)
 	originals := home.Originals(func(o *collection.Capture) (bool, error) {
-		if o.Secret || o.IsImported() {
-			return !o.Secret && !o.Deleted, nil
+		if o.Secret || o.IsImported() && o.Deleted {
+			return false, nil
 		}
 		return ledger.View(m.Ledger, func(s *rules.State) bool {
 			return s.Collections.IsReliable(referrer.Record.Collection, o.Crawl, o.Payload(o.Crawl).Crawl)

@@ -40,7 +40,7 @@ func (s *Catalog) Hold(id string, now time.Time) (Hold, bool) {
 	}
 	h := Hold{Crawl: id, Tenant: kept.Tenant, Bytes: kept.Bytes}
 	switch {
-	case kept.Unreadable:
+	case kept.Unreadable, s.checks.HasOwnDamage(id) && s.collections.isWhollyReferenced(id) && !kept.Discard:
 		h.Reason = HeldForDamage
 	case s.mayHaveRetries(id):
 		h.Reason = HeldForRetry
