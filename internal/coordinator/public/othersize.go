@@ -55,8 +55,13 @@ func (r *request) otherSize(ctx context.Context, url string, at time.Time) (*col
 		found, err := r.picturesAt(ctx, s.urls, at, tried)
 		if err != nil {
 			return nil, err
-		} else if len(found) > 0 {
-			return r.nearestSize(found, url, wanted, at)
+		} else if len(found) == 0 {
+			continue
+		}
+		if same, err := r.sameAs(ctx, found, url, wanted, at); err != nil {
+			return nil, err
+		} else if len(same) > 0 {
+			return nearestSize(same, wanted, at), r.checkUnblocked(found, url)
 		}
 	}
 	return nil, errNotArchived
@@ -107,12 +112,16 @@ func (r *request) fitsItsURL(c *collection.Capture, named picture) (bool, error)
 	return err == nil && len(sides) > 0 && !slices.ContainsFunc(sides, func(side int) bool { return side != real.Width && side != real.Height }), nil
 }
 
-func (r *request) nearestSize(found []*collection.Capture, url string, wanted picture, at time.Time) (*collection.Capture, error) {
+func (r *request) checkUnblocked(found []*collection.Capture, url string) error {
 	for _, c := range found {
 		if blocked, err := r.isBlocked(r.blocks, c); blocked || r.blocks.covers(url, c.Time) {
-			return nil, cmp.Or[error](err, errBlocked)
+			return cmp.Or[error](err, errBlocked)
 		}
 	}
+	return nil
+}
+
+func nearestSize(found []*collection.Capture, wanted picture, at time.Time) *collection.Capture {
 	visit := slices.MinFunc(found, func(a, b *collection.Capture) int {
 		return cmp.Compare(secondsApart(a.Time, at), secondsApart(b.Time, at))
 	}).Time
@@ -120,7 +129,7 @@ func (r *request) nearestSize(found []*collection.Capture, url string, wanted pi
 	distance := func(c *collection.Capture) float64 {
 		return wanted.distanceTo(pictureOf(index.PageOf(c.URL), wanted.tried))
 	}
-	return slices.MinFunc(found, func(a, b *collection.Capture) int { return cmp.Compare(distance(a), distance(b)) }), nil
+	return slices.MinFunc(found, func(a, b *collection.Capture) int { return cmp.Compare(distance(a), distance(b)) })
 }
 
 // A sizeSearch collects the URLs that differ from one picture's only in their sizes.

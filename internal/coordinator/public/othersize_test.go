@@ -51,9 +51,11 @@ func TestAPagesPictureIsAnsweredInTheNearestSavedSize(t *testing.T) {
 		viewer(404, path(form, "Cat", "1920"), "Accept", "text/html")
 		get(t, 404, p+"/20200101000000id_/http://a.test"+path(form, "Cat", "1920"))
 	}
-	for _, sized := range []string{"/logo@2x.png", "/logo-300x200.png", "/logo.png?w=300&dpr=1.5"} {
-		viewer(200, sized).says("the logo", 1)
+	for _, sharper := range []string{"/logo@2x.png", "/logo.png?dpr=1.5"} {
+		viewer(200, sharper).says("the logo", 1)
 	}
+	viewer(404, "/logo-300x200.png")
+	viewer(404, "/logo.png?w=300&dpr=1.5")
 	viewer(404, "/data?w=200")
 
 	must(l.CreateBlock(t.Context(), api.BlockRequest{URL: "http://a.test/a/Cat.jpg?w=320"}))
@@ -75,9 +77,12 @@ func TestABareNumberIsASizeOnlyIfEachSavedPictureBearsThatOut(t *testing.T) {
 		must(0, png.Encode(&file, image.NewGray(image.Rect(0, 0, width, 1))))
 		records = append(records, [5]string{"response", "http://a.test" + path, "01-01", isPicture, fmt.Sprint(&file, path)})
 	}
-	l.imported("art", records...)
+	const page = `<img srcset="/300/a.png 300w, /500/a.png 500w, /600/a.png 600w"><img srcset="/show?id=800 1x, /show?id=801 2x">`
+	l.imported("art", append(records, [5]string{"response", "http://a.test/", "01-01", "200 OK", page})...)
 	viewer := asViewer(t, p)
-	viewer(200, "/500/a.png").says("/600/a.png", 1)
+	viewer(404, "/500/a.png")
+	viewer(200, "/500/a.png", "X-Proxy-Referer", "http://a.test/").says("/600/a.png", 1)
+	viewer(404, "/show?id=801", "X-Proxy-Referer", "http://a.test/")
 	viewer(200, "/b-1920.png").says("/b-1280.png", 1)
 	viewer(200, "/1920/1080/d.png").says("/1280/800/d.png", 1)
 	viewer(200, "/e_1920_1080.png").says("/e_1280_800.png", 1)
@@ -97,13 +102,19 @@ func TestANumberIsNoSizeIfThePictureIsLargerThanThat(t *testing.T) {
 	for _, saved := range slices.AppendSeq(slices.Collect(maps.Keys(others)), maps.Keys(sizes)) {
 		records = append(records, [5]string{"response", "http://a.test" + saved, "01-01", isPicture, fmt.Sprint(&file, saved)})
 	}
-	l.imported("art", records...)
+	page := ""
+	for _, pairs := range []map[string]string{others, sizes} {
+		for saved, asked := range pairs {
+			page += fmt.Sprintf(`<img src="%s" srcset="%s 2x">`, saved, asked)
+		}
+	}
+	l.imported("art", append(records, [5]string{"response", "http://a.test/", "01-01", "200 OK", page})...)
 	viewer := asViewer(t, p)
 	for _, asked := range others {
-		viewer(404, asked)
+		viewer(404, asked, "X-Proxy-Referer", "http://a.test/")
 	}
 	for saved, asked := range sizes {
-		viewer(200, asked).says(saved, 1)
+		viewer(200, asked, "X-Proxy-Referer", "http://a.test/").says(saved, 1)
 	}
 }
 
@@ -117,4 +128,36 @@ func TestAPageGetsThePatchOfAPictureThatWasFirstMetAsALink(t *testing.T) {
 	get(t, 404, p+"/20200101000000id_/http://a.test/big.png")
 	must(l.CreateBlock(t.Context(), api.BlockRequest{URL: "http://a.test/big.png", Match: "exact", From: new("202008")}))
 	viewer(451, "/big.png", "Accept", "image/*").says("the patch", 0)
+}
+
+func TestOnePictureIsNeverShownForAnotherThatIsOnlyNamedAlike(t *testing.T) {
+	l := open(t)
+	p := l.publish("art", api.AccessPublic)
+	others := map[string]string{
+		"/sale-300x250.png": "/sale-728x90.png", "/strip-320x50.png": "/strip-320x100.png", "/wide-970x250.png": "/wide-300x250.png",
+		"/crop-1280x720.png": "/crop-720x1280.png", "/tall-720x1280.png": "/tall-1280x720.png", "/social-1200x628.png": "/social-1080x1080.png",
+		"/banner-1280x200.png": "/banner-300x250.png", "/plain.png": "/plain-728x90.png", "/map.png?w=500": "/map.png?w=900",
+		"/art-300x300.png": "/art-900x300.png", "/thumb-150x150.png": "/thumb.png?w=150",
+	}
+	same := map[string]string{
+		"/a.png?w=1280": "/a.png?w=1920", "/b.png?w=1264": "/b.png?w=1904", "/c.png?w=1300": "/c.png?w=400", "/d.png?w=640&h=360": "/d.png?w=960&h=540",
+		"/e-1280x720.png": "/e-1920x1080.png", "/f-1280x800.png": "/f-1920x969.png", "/fill/w_1280,h_511/g.png": "/fill/w_1920,h_640/g.png",
+		"/h.png?h=800": "/h.png?h=1080", "/i.png?w=2560": "/i.png?w=3840", "/j.png?w=300&dpr=1": "/j.png?w=300&dpr=2", "/k/w_1280,q_80/k.png": "/k/w_1920,q_90/k.png",
+		"/list-300x200.png": "/list-768x512.png", "/pics/close-100w.png": "/pics/close-200w.png",
+	}
+	const page = `<base href="/pics/"><img src="/sale-300x250.png"><img src="/sale-728x90.png">
+<picture><source srcset="/art-900x300.png"><img src="/art-300x300.png"></picture>
+<img src="/list-300x200.png" srcset="/list-768x512.png 768w, /list-1024x683.png 1024w"><img data-srcset="close-100w.png 100w,close-200w.png 200w">`
+	records := [][5]string{{"response", "http://a.test/", "01-01", "200 OK", page}}
+	for _, saved := range slices.AppendSeq(slices.Collect(maps.Keys(others)), maps.Keys(same)) {
+		records = append(records, [5]string{"response", "http://a.test" + saved, "01-01", isPicture, saved})
+	}
+	l.imported("art", records...)
+	viewer := asViewer(t, p)
+	for _, asked := range others {
+		viewer(404, asked, "X-Proxy-Referer", "http://a.test/")
+	}
+	for saved, asked := range same {
+		viewer(200, asked, "X-Proxy-Referer", "http://a.test/").says(saved, 1)
+	}
 }

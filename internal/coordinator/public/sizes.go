@@ -5,7 +5,7 @@ package public
 //
 // A URL is divided into its folders, its file's name and its parameters. Two URLs name one picture if those parts are
 // the same once the sizes are taken out. A bare number, as in /1920/a.jpg, may as well name another picture.
-// It is only tried as a size, and othersize.go then asks for proof.
+// It is only tried as a size. In either case, samepicture.go then asks for evidence.
 
 import (
 	"regexp"
@@ -23,6 +23,7 @@ type part struct {
 	bare    string  // the text without its sizes
 	head    string  // the text before its first size's number
 	pixels  float64 // the sum of its widths and heights
+	lengths []length
 	density float64 // of the screen that it is meant for, or 0
 }
 
@@ -127,8 +128,10 @@ func (p picture) partAt(i int, text string) part {
 		for _, at := range slices.Backward(tried) {
 			own.pixels, own.bare = own.pixels+own.take(at[0], at[1]), own.bare[:at[0]]+"#"+own.bare[at[1]:] // No key has that, so no URL without a number fits.
 		}
+		slices.Reverse(own.lengths)
 	case own.inQuery && quality.MatchString(text):
 		own.take(0, len(text))
+		own.lengths = nil
 	case own.inQuery && sizeParameter.MatchString(text),
 		isFolder && namesSize.MatchString(inPath(i-1)) && len(text) > 1 && len(text) < 5 && number.FindString(text) == text,
 		isFolder && inPath(i+3) == "" && iiifEnd.MatchString(inPath(i+1)+"/"+inPath(i+2)) && iiifSize.MatchString(text):
@@ -162,11 +165,18 @@ func (p *part) take(start, end int) (sum float64) {
 		p.head = p.text[:first]
 	}
 	p.hasSize = true
-	for _, text := range number.FindAllString(p.text[start:end], -1) {
-		n, _ := strconv.ParseFloat(text, 64) // The pattern has only such.
-		sum += n
+	for _, at := range number.FindAllStringIndex(p.text[start:end], -1) {
+		n, _ := strconv.ParseFloat(p.text[start+at[0]:start+at[1]], 64) // The pattern has only such.
+		before := p.text[max(start+at[0]-len("height="), 0) : start+at[0]]
+		sum, p.lengths = sum+n, append(p.lengths, length{n, beforeHeight.MatchString(before)})
 	}
 	return sum
+}
+
+// withoutLengths takes a number that is no length, such as a quality or a density.
+func (p *part) withoutLengths(take func() float64) float64 {
+	defer func(lengths []length) { p.lengths = lengths }(p.lengths)
+	return take()
 }
 
 // takeSizes takes each size out with the mark before it, or after it if it comes first.
@@ -188,9 +198,9 @@ func (p *part) takeSizes(isFolder bool) {
 	for _, at := range sizeWithin.FindAllStringSubmatchIndex(p.text, -1) {
 		switch {
 		case at[2] >= 0 && (!isDigit(p.text[at[2]]) || p.text[at[0]] == '@'):
-			p.density += drop(at[2], at[3])
+			p.density += p.withoutLengths(func() float64 { return drop(at[2], at[3]) })
 		case at[4] >= 0:
-			drop(at[4], at[5])
+			p.withoutLengths(func() float64 { return drop(at[4], at[5]) })
 		case at[6] >= 0:
 			p.pixels += drop(at[6], at[7])
 		}

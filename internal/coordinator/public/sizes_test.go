@@ -59,3 +59,13 @@ func FuzzPicture(f *testing.F) {
 		}
 	})
 }
+
+func FuzzChoices(f *testing.F) {
+	f.Add(`<base href="/a/"><img src=b.png srcset="c.png 1x,d.png 2x, /w_1,h_2/e.png 300w">`)
+	f.Fuzz(func(t *testing.T, page string) {
+		wanted := index.PageOf("http://a.test/a/b.png")
+		if choices := choicesIn([]byte(page), "http://a.test/", wanted); len(choices) > 0 && !choices[wanted] {
+			t.Errorf("%q gives %v", page, choices)
+		}
+	})
+}
