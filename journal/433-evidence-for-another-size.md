@@ -1,7 +1,7 @@
 # 433. Another size of a picture needs evidence
 
 ## The problem
-[176](176-pictures-in-other-sizes.md) took a name's form for proof. So replay showed `sale-300x250.png` for `sale-728x90.png` (bug 4412). A missing picture is the right answer there.
+[176](176-a-picture-in-another-size.md) took a name's form for proof. So replay showed `sale-300x250.png` for `sale-728x90.png` (bug 4412). A missing picture is the right answer there.
 
 ## What counts
 These were weighed by reading. The last two were built.

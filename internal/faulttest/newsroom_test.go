@@ -149,6 +149,11 @@ func (outletBrowser) Render(ctx context.Context, page browser.Page, saved browse
 		}
 		if _, body, _ := strings.Cut(string(text), "\r\n\r\n"); strings.HasSuffix(url, "/data"+path) {
 			result.Text = built.Text{Title: "Built", Lines: strings.ToValidUTF8(strings.Join(strings.Fields("shown "+body), " "), "")}
+			if strings.HasSuffix(body, "no alert") {
+				result.Text, result.HasText = built.Text{}, true
+			} else if strings.HasSuffix(body, "too slow") {
+				result.Text, result.HasText, result.Cut = built.Text{}, true, "it ran out of time"
+			}
 		}
 		for _, story := range regexp.MustCompile(`/story/\d+`).FindAllString(string(text), -1) {
 			result.Links = append(result.Links, browser.Link{URL: origin + story, Hop: crawl.HopLink})

@@ -3,6 +3,7 @@ package faulttest
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -109,5 +110,34 @@ func TestABlockOnAScriptsDataHidesItsWords(t *testing.T) {
 		}
 		time.Sleep(time.Hour)
 		check("after merges")
+	})
+}
+
+// lab/e2e has the first three runs in Chromium.
+func TestLinesThatAScriptAddsOrTakesAwayAreAChangeUnlessThePageWasNotRun(t *testing.T) {
+	t.Parallel()
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		n.restart("r0")
+		o := n.open(outlet{scripted: true})
+		const added, removed = "changed o0/ +3 -0", "changed o0/ +0 -3"
+		var runs [][2]string
+		for _, run := range []struct{ data, render, change string }{
+			{"no alert", "all", ""}, {"boil water", "all", added}, {"no alert", "all", removed}, {"no alert", "all", ""},
+			{"boil water", "off", ""}, {"boil water", "all", added}, {"too slow", "all", ""}, {"boil water", "all", ""},
+			{"no alert", "off", ""}, {"no alert", "all", removed}, {"no alert", "off", ""}, {"no alert", "all", ""},
+		} {
+			o.special = map[string][2]string{"/data/": {"application/json", run.data}}
+			runs = append(runs, [2]string{n.crawl(o, `"render": "`+run.render+`"`).ID, run.change})
+			time.Sleep(time.Minute)
+		}
+		check := func() {
+			for _, run := range runs {
+				n.wantChanges("crawl="+run[0], slices.DeleteFunc([]string{run[1]}, func(change string) bool { return change == "" })...)
+			}
+		}
+		check()
+		time.Sleep(time.Hour) // Its segments are merged.
+		n.restart("c0")
+		check()
 	})
 }

@@ -19,9 +19,12 @@ import (
 )
 
 // noteBuilt adds to a finished reply what a page has shown and its source lacks, unless the source is another crawl's.
+// It also notes if that is nothing, since a later list of changes must tell such a page from one that was not run.
 func (j *task) noteBuilt(ctx context.Context, name string, document record, result browser.Result, watched *watchedArchive, session *signin.Session) error {
 	shown, text := result.Text, &wire.BuiltText{Links: j.seedsLinks(), UnixMs: time.Now().UnixMilli()}
-	if shown.Lines == "" && text.Links == "" {
+	// A load that lacked something, or that stayed at a wall, may have missed lines. Its silence says nothing.
+	isWhole := result.HasText && !j.Incomplete && j.Missing == 0 && !result.Walled
+	if shown.Lines == "" && text.Links == "" && !isWhole {
 		return nil
 	}
 	c, err := j.archive.find(ctx, name)
@@ -36,7 +39,7 @@ func (j *task) noteBuilt(ctx context.Context, name string, document record, resu
 	if lines := built.Beyond(pagetext.Of(source), shown.Lines, built.MaxBytes); lines != "" {
 		text.Title, text.Lines, text.Sources = hide(shown.Title), hide(lines), string(j.sourcesOf(ctx, watched.opened(), slices.Concat(result.Needed, result.Styles), session))
 	}
-	if text.Lines != "" || text.Links != "" {
+	if text.NoLines = isWhole && text.Lines == ""; text.Lines != "" || text.Links != "" || text.NoLines {
 		text.Page, j.Built = c.Offset, text
 	}
 	return nil

@@ -181,19 +181,28 @@ func (c *comparer) changeAt(ctx context.Context, history []sighting, at int) (_ 
 	return Change{}, err
 }
 
+// A reading is the same for captures that tell the same about their page.
+type reading struct {
+	version      uint64
+	builtNothing bool
+}
+
+func (s sighting) reading() reading { return reading{s.id(), s.builtNothing()} }
+
 // differing returns the earlier capture from which a later differs, or nil.
 //
 // A capture may lack some of its page: it was cut short, or the browser did not run it.
 // Two captures are compared in what both have, and the rest of the later with the last capture that has it.
 func (c *comparer) differing(ctx context.Context, earlier []sighting, isLike func(sighting) bool, before, after *Side) (*Side, error) {
-	if string(before.stored.TextHash) == string(after.stored.TextHash) && !before.isCut() {
+	tellsMore := before.isCut() || after.builtNothing() && !before.builtNothing()
+	if string(before.stored.TextHash) == string(after.stored.TextHash) && !tellsMore {
 		return nil, nil
 	}
 	now, err := c.textOf(ctx, after)
 	if err != nil {
 		return nil, err
 	}
-	passed, agreed := map[uint64]bool{}, 0 // so many of its first words are known to be no change
+	passed, agreed := map[reading]bool{}, 0 // so many of its first words are known to be no change
 	for sourceIsOpen, builtIsOpen := true, now.hasBuilt; before != nil && len(passed) < mostLookedBack; {
 		then, err := c.textOf(ctx, before)
 		if err != nil {
@@ -222,8 +231,8 @@ func (c *comparer) differing(ctx context.Context, earlier []sighting, isLike fun
 		if builtIsOpen = builtIsOpen && !then.hasBuilt; !sourceIsOpen && !builtIsOpen {
 			break
 		}
-		passed[before.id()] = true
-		if before, err = c.last(ctx, earlier, after, func(s sighting) bool { return isLike(s) && !s.isGone() && !passed[s.id()] }); err != nil {
+		passed[before.reading()] = true
+		if before, err = c.last(ctx, earlier, after, func(s sighting) bool { return isLike(s) && !s.isGone() && !passed[s.reading()] }); err != nil {
 			return nil, err
 		}
 	}

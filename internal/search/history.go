@@ -32,6 +32,10 @@ func (s sighting) isGone() bool         { return s.in.cards.Kinds[s.version] == 
 func (s sighting) member() *wire.Member { return s.in.members[s.portion] }
 func (s sighting) findsNewPages() bool  { return s.in.findsNew[s.portion] }
 func (s sighting) isSignedIn() bool     { return s.member().Secret }
+
+// builtNothing is true if the page's scripts are known to have added no line, and false if they may not have been run.
+func (s sighting) builtNothing() bool { return s.in.portions[s.portion].NoLines }
+
 func (s sighting) compare(o sighting) int {
 	return cmp.Or(cmp.Compare(s.millis, o.millis), cmp.Compare(s.id(), o.id()))
 }

@@ -134,16 +134,32 @@ const clearedBytes, trailBytes = 48 << 20, 160
 func (t trail) then(seed maphash.Seed, s sighting) trail {
 	return trail(maphash.Comparable(seed, struct {
 		before               trail
-		version              uint64
+		reading              reading
 		millis               int64
 		isSignedIn, findsNew bool
-	}{t, s.id(), s.millis, s.isSignedIn(), s.findsNewPages()}))
+	}{t, s.reading(), s.millis, s.isSignedIn(), s.findsNewPages()}))
 }
 
 // A suspect is a capture that may be a change.
 type suspect struct {
 	place
 	trail trail
+}
+
+// A lastSeen is what a page's captures have shown so far.
+type lastSeen struct {
+	version uint64
+	// isUnsure says that the version has followed another, and that no capture since is known to have built nothing.
+	// The first that is may show that the other's built lines are gone.
+	isUnsure bool
+}
+
+// repeats notes a further capture, and reports whether that can be no change.
+func (l *lastSeen) repeats(s sighting) bool {
+	isSame, isNews := l.version == s.id(), l.isUnsure && s.builtNothing()
+	l.isUnsure = !s.builtNothing() && (l.isUnsure || !isSame && l.version != 0)
+	l.version = s.id()
+	return isSame && !isNews
 }
 
 // suspects returns the first after the cursor, and whether those are all.
@@ -156,7 +172,7 @@ func (c *comparer) suspects(ctx context.Context, r ChangeRequest) (found []suspe
 	}
 	wantsAdded := slices.Contains(r.kinds, added)
 	err = c.eachUnclear(ctx, r, func(page uint64, history []sighting) {
-		var strangers, members uint64 // the last versions that crawls have seen which were not signed in, and which were
+		var strangers, members lastSeen // by crawls that were not signed in, and by those that were
 		t := trail(maphash.Comparable(c.seed, trailStart{c.Record.Id, c.watch.id}))
 		for i, s := range history {
 			t = t.then(c.seed, s)
@@ -164,8 +180,8 @@ func (c *comparer) suspects(ctx context.Context, r ChangeRequest) (found []suspe
 			if s.isSignedIn() {
 				seen = &members
 			}
-			at, isSame := place{s.millis, page, s.id()}, *seen == s.id()
-			if *seen = s.id(); isSame || i == 0 && (!wantsAdded || s.isGone() || !s.findsNewPages()) {
+			at, isSame := place{s.millis, page, s.id()}, seen.repeats(s)
+			if isSame || i == 0 && (!wantsAdded || s.isGone() || !s.findsNewPages()) {
 				continue
 			}
 			if s.millis >= r.since && (r.crawl == "" || s.member().Crawl == r.crawl) && r.after.compare(at) < 0 && at.compare(last) < 0 && c.cleared.Get(t) == nil {

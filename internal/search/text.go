@@ -22,7 +22,7 @@ import (
 // A text is what counts of a capture's source, of the part of it that the watch names, and of the lines that its scripts have built.
 type text struct {
 	source, part, built string
-	hasPart, hasBuilt   bool // also if all of that is ignored
+	hasPart, hasBuilt   bool // also if all of that is ignored, or if the scripts have run and built nothing
 	isCut               bool
 }
 
@@ -66,7 +66,7 @@ func (c *comparer) textOf(ctx context.Context, s *Side) (t text, err error) {
 				return page.Text
 			})
 		}
-		t.hasBuilt, t.isCut = t.built != "", s.isCut()
+		t.hasBuilt, t.isCut = t.built != "" || s.builtNothing(), s.isCut()
 		t.source, t.part, t.built = r.counted(ctx, t.source), r.counted(ctx, t.part), r.counted(ctx, t.built)
 	}); stop != nil {
 		return t, stop
@@ -135,7 +135,7 @@ func haveSameWords(a, b string) bool {
 }
 
 // texts returns what counts of two captures, or else all that the watch leaves of them.
-// What scripts have built does not count if only one of two pages has any.
+// What scripts have built does not count if only one of two pages was run.
 func (c *comparer) texts(ctx context.Context, before, after *Side, isAll bool) (_, _ string, err error) {
 	then, err := c.textOf(ctx, before)
 	if err != nil {

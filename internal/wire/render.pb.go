@@ -319,8 +319,9 @@ type BuiltText struct {
 	Title         string                 `protobuf:"bytes,2,opt,name=title,proto3" json:"title,omitempty"`
 	Lines         string                 `protobuf:"bytes,3,opt,name=lines,proto3" json:"lines,omitempty"`
 	UnixMs        int64                  `protobuf:"varint,4,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	Sources       string                 `protobuf:"bytes,5,opt,name=sources,proto3" json:"sources,omitempty"` // built.Sources
-	Links         string                 `protobuf:"bytes,7,opt,name=links,proto3" json:"links,omitempty"`     // as in built.Text
+	Sources       string                 `protobuf:"bytes,5,opt,name=sources,proto3" json:"sources,omitempty"`                   // built.Sources
+	Links         string                 `protobuf:"bytes,7,opt,name=links,proto3" json:"links,omitempty"`                       // as in built.Text
+	NoLines       bool                   `protobuf:"varint,430,opt,name=no_lines,json=noLines,proto3" json:"no_lines,omitempty"` // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -395,6 +396,13 @@ func (x *BuiltText) GetLinks() string {
 		return x.Links
 	}
 	return ""
+}
+
+func (x *BuiltText) GetNoLines() bool {
+	if x != nil {
+		return x.NoLines
+	}
+	return false
 }
 
 type RenderReply struct {
@@ -633,14 +641,15 @@ const file_render_proto_rawDesc = "" +
 	"\alessons\x18  \x03(\v2!.fairshare.RenderJob.LessonsEntryR\alessons\x1a:\n" +
 	"\fLessonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9a\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb6\x01\n" +
 	"\tBuiltText\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\x03R\x04page\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12\x14\n" +
 	"\x05lines\x18\x03 \x01(\tR\x05lines\x12\x17\n" +
 	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x12\x18\n" +
 	"\asources\x18\x05 \x01(\tR\asources\x12\x14\n" +
-	"\x05links\x18\a \x01(\tR\x05linksJ\x04\b\x06\x10\a\"\xdb\a\n" +
+	"\x05links\x18\a \x01(\tR\x05links\x12\x1a\n" +
+	"\bno_lines\x18\xae\x03 \x01(\bR\anoLinesJ\x04\b\x06\x10\a\"\xdb\a\n" +
 	"\vRenderReply\x12)\n" +
 	"\x04page\x18\x01 \x01(\v2\x15.fairshare.RenderPageR\x04page\x12\x18\n" +
 	"\amissing\x18\x02 \x01(\x05R\amissing\x12\x17\n" +

@@ -130,9 +130,10 @@ type Portion struct {
 	EarlierUrls  int64 `protobuf:"varint,9,opt,name=earlier_urls,json=earlierUrls,proto3" json:"earlier_urls,omitempty"`
 	Unread       int64 `protobuf:"varint,241,opt,name=unread,proto3" json:"unread,omitempty"`                                 // pages that were skipped, or whose text was cut short for its cost
 	BesideDamage bool  `protobuf:"varint,242,opt,name=beside_damage,json=besideDamage,proto3" json:"beside_damage,omitempty"` // the records just before or after it could not be read
-	// With either of these it has no offsets, and only some captures of another portion in its segment.
-	Source        string `protobuf:"bytes,7,opt,name=source,proto3" json:"source,omitempty"` // they are imported revisits whose originals lie in this crawl
-	Odd           bool   `protobuf:"varint,8,opt,name=odd,proto3" json:"odd,omitempty"`      // their URLs have passwords, or they are revisits of other URLs. So a search judges each by itself
+	// With any of these it has no offsets, and only some captures of another portion in its segment.
+	Source        string `protobuf:"bytes,7,opt,name=source,proto3" json:"source,omitempty"`                     // they are imported revisits whose originals lie in this crawl
+	Odd           bool   `protobuf:"varint,8,opt,name=odd,proto3" json:"odd,omitempty"`                          // their URLs have passwords, or they are revisits of other URLs. So a search judges each by itself
+	NoLines       bool   `protobuf:"varint,430,opt,name=no_lines,json=noLines,proto3" json:"no_lines,omitempty"` // as in built.Text. Other captures of the same versions may not have been run
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,6 +241,13 @@ func (x *Portion) GetSource() string {
 func (x *Portion) GetOdd() bool {
 	if x != nil {
 		return x.Odd
+	}
+	return false
+}
+
+func (x *Portion) GetNoLines() bool {
+	if x != nil {
+		return x.NoLines
 	}
 	return false
 }
@@ -649,7 +657,7 @@ const file_search_proto_rawDesc = "" +
 	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12\x1a\n" +
 	"\bversions\x18\x05 \x01(\x03R\bversions\x12\x1a\n" +
 	"\bcaptures\x18\x06 \x01(\x03R\bcaptures\x12\x12\n" +
-	"\x04made\x18\a \x01(\x03R\x04made\"\x95\x02\n" +
+	"\x04made\x18\a \x01(\x03R\x04made\"\xb1\x02\n" +
 	"\aPortion\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x12\n" +
 	"\x04urls\x18\x02 \x01(\x03R\x04urls\x12\x14\n" +
@@ -661,7 +669,8 @@ const file_search_proto_rawDesc = "" +
 	"\x06unread\x18\xf1\x01 \x01(\x03R\x06unread\x12$\n" +
 	"\rbeside_damage\x18\xf2\x01 \x01(\bR\fbesideDamage\x12\x16\n" +
 	"\x06source\x18\a \x01(\tR\x06source\x12\x10\n" +
-	"\x03odd\x18\b \x01(\bR\x03odd\"\xc4\x01\n" +
+	"\x03odd\x18\b \x01(\bR\x03odd\x12\x1a\n" +
+	"\bno_lines\x18\xae\x03 \x01(\bR\anoLines\"\xc4\x01\n" +
 	"\vPageVersion\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x14\n" +

@@ -24,9 +24,11 @@ type Text struct {
 	Title, Lines string
 	Sources      Sources
 	Links        string // that a seed's scripts have written, one to a line
+	// NoLines says that the scripts have run to their end, and have added no line. Without it, no lines may as well mean that they were not run.
+	NoLines bool
 }
 
-const titleField, lineField, sourceField, linkField = "title", "text", "source", "link"
+const titleField, lineField, sourceField, linkField, noLinesField = "title", "text", "source", "link", "no-text"
 
 // Block returns the block of the text's record.
 func (t Text) Block() []byte {
@@ -40,6 +42,9 @@ func (t Text) Block() []byte {
 	}
 	for url := range strings.FieldsSeq(t.Links) {
 		fields.Add(linkField, url)
+	}
+	if t.NoLines {
+		fields.Add(noLinesField, "true")
 	}
 	return fields.Bytes()
 }
@@ -62,6 +67,8 @@ func Parse(record []byte) (t Text, _ error) {
 			sources = append(sources, value)
 		case linkField:
 			links = append(links, value)
+		case noLinesField:
+			t.NoLines = true
 		}
 	}
 	t.Lines, t.Sources, t.Links = strings.Join(lines, "\n"), SourcesOf(sources), strings.Join(links, "\n")
@@ -92,6 +99,7 @@ func (t *Text) Add(more Text) {
 	t.Title = cmp.Or(t.Title, more.Title)
 	t.Sources, t.Links = t.Sources.With(more.Sources), Join(t.Links, more.Links)
 	t.Lines = Join(t.Lines, Beyond(t.Lines, more.Lines, MaxBytes-len(t.Lines)))
+	t.NoLines = (t.NoLines || more.NoLines) && t.Lines == ""
 }
 
 // Join returns the lines of two texts.

@@ -46,7 +46,7 @@ func FuzzATextIsReadBackAndForgesNoField(f *testing.F) {
 		var header warc.Header
 		header.Begin(warc.TypeMetadata, warc.NewID(), time.Unix(0, 0))
 		w := warc.NewWriter(&record)
-		w.Write(&header, Text{Title: "T", Lines: lines, Sources: "a\nb", Links: "c\nd"}.Block())
+		w.Write(&header, Text{Title: "T", Lines: lines, Sources: "a\nb", Links: "c\nd", NoLines: lines == ""}.Block())
 		if err := w.Flush(); err != nil {
 			t.Fatal(err)
 		}
@@ -56,8 +56,8 @@ func FuzzATextIsReadBackAndForgesNoField(f *testing.F) {
 			}
 			return r
 		}, strings.Join(strings.FieldsFunc(lines, func(r rune) bool { return r == '\n' }), "\n"))
-		if got, err := Parse(record.Bytes()); err != nil || got != (Text{"T", want, "a\nb", "c\nd"}) {
-			t.Errorf("%q: %q, %v", lines, got, err)
+		if got, err := Parse(record.Bytes()); err != nil || got != (Text{"T", want, "a\nb", "c\nd", lines == ""}) {
+			t.Errorf("%q: %#v, %v", lines, got, err)
 		}
 	})
 }

@@ -269,7 +269,7 @@ func TestTheResultDescribesTheFinalPage(t *testing.T) {
 		Routes:     []string{home + "#/route", home + "app#!x"},
 		Uncaptured: []string{"POST " + home + "graphql", "WebSocket wss://site.test/socket"},
 		Forward:    home + "elsewhere", Misled: true,
-		KeptBytes: got.KeptBytes, Answered: 1, Framed: got.Framed,
+		HasText: true, KeptBytes: got.KeptBytes, Answered: 1, Framed: got.Framed,
 		Sketch: got.Sketch,
 		CPU:    max(got.CPU, 1),
 	}

@@ -24,5 +24,6 @@ func (r *requests) noteText(doc *document) {
 			lines.WriteString(line)
 		}
 	}
+	r.found.HasText = true
 	r.found.Text.Add(built.Text{Title: title, Lines: lines.String()})
 }

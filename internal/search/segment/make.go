@@ -307,7 +307,7 @@ func (k *making) add(e index.Entry, kind Kind, text, source string, added built.
 	k.held += int64(len(builtFrom)) + captureBytes + 4*int64(len(e.URL))
 	// An entry keeps only what decides whether it is shown, and how it is linked.
 	e.URL, e.Title, e.Via, e.Detail, e.Cookie, e.Routes, e.DurationMS, e.Seed, e.Token = "", "", "", "", "", "", 0, 0, 0
-	k.drafts[key].captures = append(k.drafts[key].captures, Capture{e, k.numberLocked(source, isOdd)})
+	k.drafts[key].captures = append(k.drafts[key].captures, Capture{e, k.numberLocked(source, isOdd, added.NoLines)})
 }
 
 func keyPrefix(e *index.Entry) string {
@@ -315,12 +315,12 @@ func keyPrefix(e *index.Entry) string {
 }
 
 // numberLocked returns the number of the portion for some captures, which it adds if it must.
-func (k *making) numberLocked(source string, isOdd bool) int {
-	if i := slices.IndexFunc(k.portions, func(p *wire.Portion) bool { return p.Source == source && p.Odd == isOdd }); i >= 0 {
+func (k *making) numberLocked(source string, isOdd, noLines bool) int {
+	if i := slices.IndexFunc(k.portions, func(p *wire.Portion) bool { return p.Source == source && p.Odd == isOdd && p.NoLines == noLines }); i >= 0 {
 		return i
 	}
 	own := k.job.Portion
-	k.portions = append(k.portions, &wire.Portion{Crawl: own.Crawl, Urls: own.Urls, Bytes: own.Bytes, Ended: own.Ended, Source: source, Odd: isOdd})
+	k.portions = append(k.portions, &wire.Portion{Crawl: own.Crawl, Urls: own.Urls, Bytes: own.Bytes, Ended: own.Ended, Source: source, Odd: isOdd, NoLines: noLines})
 	return len(k.portions) - 1
 }
 
