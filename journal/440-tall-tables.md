@@ -14,7 +14,7 @@ An import of 3.6 MiB stored over 1,500 MiB. The level is one byte, so level 256 
 
 ## What is already stored
 We first meant to call a tall table damaged, since damage has an index made again. That would have lost things.
-A table that is made from the records lacks the titles of imported pages. A deleted crawl's listing cannot be made again at all. And each such crawl would have warned `damaged`.
+A deleted crawl's listing cannot be made again. And each such crawl would have warned `damaged`.
 
 So the reader reads them whole. A block of level 0 whose values are all places of other blocks is an inner one. A new leaf ends with a mark, so it may hold any value.
 A scan of a tall table still takes n * n / 2 reads. So a node that has met one makes the file's table again from its rows by offset, which have short keys.
@@ -30,3 +30,8 @@ The panic was the lucky case. Where the earlier reader took an inner block for a
 
 A new volume or table says `read_whole`. Before a node trusts a volume without that, it finds the height of each part whose table has over 300 KB. If one has 256 levels, it reads the parts instead.
 The leader looks once at each earlier table of a collection. If that is tall, or one of its crawls was misread, the collection's index and search index are made again.
+We had first left out the crawls that are in no table yet. Their search index stayed empty, so each term now looks at those too, while the collection has a segment of an earlier format.
+
+A file is sealed at 8 MiB of entries, so Japanese forms give it only about 230 levels. But a `%` takes one byte in an entry and three in a key.
+With 300 such POSTs, ecf4331f listed 46 of an import's 600 captures, found none of its 300 pages, and did not panic. After the upgrade all were there.
+If a crawl with long keys had two files, ecf4331f never ended their volume, and wrote 16 GB in five minutes.

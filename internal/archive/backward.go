@@ -22,7 +22,7 @@ func (v *View) RowsBefore(ctx context.Context, until string) index.Rows {
 		if p.batch != nil {
 			sources = append(sources, index.Reversed(v.rowsOf(ctx, p, kind), until))
 		} else {
-			sources = append(sources, v.blaming(ctx, v.index.tables.RowsBefore(ctx, p.file.Index, until), p.file, p.file))
+			sources = append(sources, v.tableRowsBefore(ctx, p.file, until, p.file))
 		}
 	}
 	return index.WithoutBuilt(index.MergeBackward(sources...))
@@ -36,7 +36,7 @@ func (v *View) byOffsetBefore(ctx context.Context, until string) index.Rows {
 		}
 		files, err := Files(ctx, v.index.store, []*wire.SealedFile{p.file}, wanted)
 		for _, file := range slices.Backward(files) {
-			sources = append(sources, v.blaming(ctx, v.index.tables.RowsBefore(ctx, file.Index, until), file, p.file))
+			sources = append(sources, v.tableRowsBefore(ctx, file, until, p.file))
 		}
 		return sources, err
 	})

@@ -290,12 +290,18 @@ func (x *Index) isDamaged(root *wire.Ref) bool {
 
 // tableRows yields the rows of a file's table. If that is damaged, it also blames the volume through which the file was found.
 func (v *View) tableRows(ctx context.Context, file *wire.SealedFile, from string, through *wire.SealedFile) index.Rows {
-	return v.blaming(ctx, v.index.tables.Rows(ctx, file.Index, from), file, through)
+	return v.blaming(ctx, file, through, func(root *wire.Ref) index.Rows { return v.index.tables.Rows(ctx, root, from) })
 }
 
-func (v *View) blaming(ctx context.Context, table index.Rows, file, through *wire.SealedFile) index.Rows {
+// tableRowsBefore is tableRows for index.Reader.RowsBefore.
+func (v *View) tableRowsBefore(ctx context.Context, file *wire.SealedFile, until string, through *wire.SealedFile) index.Rows {
+	return v.blaming(ctx, file, through, func(root *wire.Ref) index.Rows { return v.index.tables.RowsBefore(ctx, root, until) })
+}
+
+func (v *View) blaming(ctx context.Context, file, through *wire.SealedFile, read func(root *wire.Ref) index.Rows) index.Rows {
 	return func(yield func([]index.Row, error) bool) {
-		for rows, err := range table {
+		file := v.unlessTall(ctx, file)
+		for rows, err := range read(file.Index) {
 			if isDamage(err) {
 				v.index.cache.Put(damagedKey(file.Index.Object), time.Now(), 0)
 				v.index.cache.Put(damagedKey(through.Index.Object), time.Now(), 0)

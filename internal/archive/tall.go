@@ -71,6 +71,18 @@ func (x *Index) hasWholeTable(ctx context.Context, volume *wire.SealedFile) (boo
 	return !misread, err
 }
 
+// unlessTall returns a file with a new table, if its own has turned out to be tall. If that cannot be made, the tall one will do.
+// It is asked for each read, since a view may be kept for long.
+func (v *View) unlessTall(ctx context.Context, file *wire.SealedFile) *wire.SealedFile {
+	isFile := file.Object != "" && file.Parts == nil // and no listing or volume
+	if isFile && v.index.tables.IsKnownAsTall(file.Index) {
+		if root, err := v.lateTable(ctx, file); root != nil && err == nil {
+			return withTable(file, root)
+		}
+	}
+	return file
+}
+
 // rowsOfTall returns the entries of a file from its tall table. Its rows by offset have short keys, so that is quicker than reading the records.
 func (x *Index) rowsOfTall(ctx context.Context, file *wire.SealedFile, base int64) (*index.Batch, error) {
 	batch := index.NewBatch(base + file.Start)

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -48,15 +47,18 @@ func TestWhatFormat14HasMergedFromATallTableIsNotBelieved(t *testing.T) {
 	misread := merged.File
 	misread.Index, misread.ReadWhole, m.Files = parts[0].Index, false, []*wire.SealedFile{misread} // It lacks the second part's rows.
 
-	x := NewIndex(s, 1<<20)
-	for i := range 2 * pages {
-		v, err := x.Latest(ctx, m.source)
-		check(err)
-		if e, found, err := v.FindLogged(ctx, fmt.Sprint("http://news.test/", i)); !found || e.Title != "kept" {
-			t.Fatalf("page %d: found %v, %v", i, e, err)
+	v, err := NewIndex(s, 1<<20).Latest(ctx, m.source)
+	check(err)
+	var before int
+	for range 2 {
+		before = s.Stats().Gets
+		for i := range 2 * pages {
+			if e, found, err := v.FindLogged(ctx, fmt.Sprint("http://news.test/", i)); !found || e.Title != "kept" {
+				t.Fatalf("page %d: found %v, %v", i, e, err)
+			}
 		}
-		if table := v.stretches[len(v.stretches)-1].file.Index; !strings.Contains(table.Object, ".index-") {
-			t.Fatalf("the tall table %s has not been made again", table.Object)
-		}
+	}
+	if gets := s.Stats().Gets - before; gets > 2*pages {
+		t.Errorf("the second round took %d reads, so the tall table has not been made again", gets)
 	}
 }

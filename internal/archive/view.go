@@ -151,15 +151,19 @@ func (v *View) addVolume(ctx context.Context, p stretch) error {
 	return v.addFiles(ctx, parts)
 }
 
+func withTable(file *wire.SealedFile, root *wire.Ref) *wire.SealedFile {
+	file = proto.CloneOf(file)
+	file.Index = root
+	return file
+}
+
 func (v *View) addFile(ctx context.Context, p stretch) error {
-	if hasTable := v.index.hasTable(p.file); !hasTable || v.index.tables.IsKnownAsTall(p.file.Index) {
+	if !v.index.hasTable(p.file) {
 		root, err := v.lateTable(ctx, p.file)
-		if root != nil && err == nil {
-			p.file = proto.CloneOf(p.file)
-			p.file.Index = root
-		} else if !hasTable { // A tall one will do.
+		if root == nil || err != nil {
 			return cmp.Or[error](err, &Unindexed{p.start})
 		}
+		p.file = withTable(p.file, root)
 	}
 	if p.end > v.Version { // only rows by offset can be cut off there, so the others are made anew
 		p.batch = index.NewBatch(p.start)

@@ -31,6 +31,7 @@ type Segment struct {
 	Versions      int64                  `protobuf:"varint,5,opt,name=versions,proto3" json:"versions,omitempty"`
 	Captures      int64                  `protobuf:"varint,6,opt,name=captures,proto3" json:"captures,omitempty"`
 	Made          int64                  `protobuf:"varint,7,opt,name=made,proto3" json:"made,omitempty"`
+	ReadWhole     bool                   `protobuf:"varint,8,opt,name=read_whole,json=readWhole,proto3" json:"read_whole,omitempty"` // no format before 15, which misread tall tables, has made any of its portions
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -112,6 +113,13 @@ func (x *Segment) GetMade() int64 {
 		return x.Made
 	}
 	return 0
+}
+
+func (x *Segment) GetReadWhole() bool {
+	if x != nil {
+		return x.ReadWhole
+	}
+	return false
 }
 
 // Portion is the captures of one crawl that a segment has.
@@ -649,7 +657,7 @@ var File_search_proto protoreflect.FileDescriptor
 const file_search_proto_rawDesc = "" +
 	"\n" +
 	"\fsearch.proto\x12\tfairshare\x1a\x10collection.proto\x1a\n" +
-	"head.proto\"\xbb\x01\n" +
+	"head.proto\"\xda\x01\n" +
 	"\aSegment\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
 	"\x04root\x18\x02 \x01(\v2\x0e.fairshare.RefR\x04root\x12\x16\n" +
@@ -657,7 +665,9 @@ const file_search_proto_rawDesc = "" +
 	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12\x1a\n" +
 	"\bversions\x18\x05 \x01(\x03R\bversions\x12\x1a\n" +
 	"\bcaptures\x18\x06 \x01(\x03R\bcaptures\x12\x12\n" +
-	"\x04made\x18\a \x01(\x03R\x04made\"\xb1\x02\n" +
+	"\x04made\x18\a \x01(\x03R\x04made\x12\x1d\n" +
+	"\n" +
+	"read_whole\x18\b \x01(\bR\treadWhole\"\xb1\x02\n" +
 	"\aPortion\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x12\n" +
 	"\x04urls\x18\x02 \x01(\x03R\x04urls\x12\x14\n" +

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/collection"
@@ -52,6 +51,8 @@ type indexer struct {
 	turns, large map[string]bool            // by tenant
 	busy         map[string]bool            // the tables and crawls that work has in hand
 	failed       map[string]failedExam      // by collection, or by crawl
+
+	segmentsChecked sync.Map // the ids of collections: see checkEarlierSegments
 }
 
 func newIndexer(cfg Config, c catalog.Catalog) *indexer {
@@ -124,7 +125,7 @@ func (x *indexer) step(ctx context.Context, id string) (worked, waits bool) {
 	if x.locked(func() { waits = time.Now().Before(x.failed[id].again) }); waits {
 		return false, true
 	}
-	for _, work := range []func(context.Context, rules.Index) (bool, error){x.dropOutdated, x.checkEarlier, x.mergeSome, x.strike, x.reenter, x.reread} {
+	for _, work := range []func(context.Context, rules.Index) (bool, error){x.dropOutdated, x.checkEarlierTable, x.checkEarlierSegments, x.mergeSome, x.strike, x.reenter, x.reread} {
 		index, err := ledger.Ask2(x.cfg.Ledger, (*rules.Collections).Index, id)
 		if err != nil {
 			return false, false
@@ -295,32 +296,6 @@ func (x *indexer) dropOutdated(ctx context.Context, index rules.Index) (bool, er
 		}
 	}
 	return false, nil
-}
-
-// checkEarlier looks once at each table of a format before 15. If that may lack captures, so may the search index, and both are made again.
-func (x *indexer) checkEarlier(ctx context.Context, index rules.Index) (bool, error) {
-	c := index.Collection
-	i := slices.IndexFunc(index.Tables, func(t *wire.CollectionTable) bool { return !t.ReadWhole })
-	if i < 0 {
-		return false, nil
-	}
-	checking, merger, stop := x.merger(ctx)
-	defer stop()
-	table := index.Tables[i]
-	isSuspect, err := merger.IsSuspect(checking, table, func(err error) bool { return errors.Is(err, ledger.ErrNoCrawl) })
-	if err != nil {
-		return true, err
-	} else if !isSuspect {
-		checked := proto.CloneOf(table)
-		checked.ReadWhole = true
-		return true, x.change(ctx, rules.IndexChange{Collection: c, Before: index.Tables[i : i+1], After: []*wire.CollectionTable{checked}})
-	}
-	for _, segment := range ledger.Ask(x.cfg.Ledger, (*rules.Segments).Of, c.Id) {
-		if err := ledger.DropSegment(ctx, x.cfg.Ledger, c.Id, segment.Name); err != nil {
-			return true, err
-		}
-	}
-	return true, x.cfg.Ledger.Reindex(ctx, c, table.Name)
 }
 
 // reenter goes on with an index that is being made again, as fast as merging keeps up.

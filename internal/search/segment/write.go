@@ -3,6 +3,7 @@ package segment
 import (
 	"context"
 	"io"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -82,6 +83,7 @@ func (m Maker) write(ctx context.Context, job *wire.SearchJob, c contents) (*wir
 	return &wire.Segment{
 		Name: job.Name, Root: root, Tenant: job.Tenant, Bytes: objects.bytes,
 		Versions: int64(len(cards.IDs)), Captures: int64(len(cards.millis)), Made: time.Now().UnixNano(),
+		ReadWhole: !slices.ContainsFunc(job.Merge, func(in *wire.SearchJob_Input) bool { return !in.Segment.ReadWhole }),
 	}, nil
 }
 
