@@ -27,7 +27,7 @@ Only the last row matters, and `dedup` would not have stored those copies.
 A thinned run in a chain cannot count as live, since its entries no longer say what later runs need of earlier ones. It is still examined, and the answer is always "whole".
 
 ## What follows from it
-- A run that has left its collection must be spared, or a move would hand it to `keep_days`. Its labels no longer name the collection, so the record has `has_moved`. A run that an earlier format moved out lacks that, and is spared only if it has `only_new` or `dedup` against its collection.
+- A run that has left its collection must be spared, or a move would hand it to `keep_days`. Its labels no longer name the collection, so the record has `has_moved`. A run that an earlier format moved out lacks that, so any run is also spared while its schedule names a collection ([5181](bugs/5181-keep-days-deletes-a-run-that-was-moved-out.md)).
 - Deleting a collection depends on a key that each pruning and each move of a pruned run touches. So no run can arrive between the count and the deletion.
 - The runs of a deleted collection may be 100,000, and matching each with all the others is quadratic. So the examiner first asks whether any import refers to the run, and only such a run is matched.
 

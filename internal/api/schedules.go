@@ -14,7 +14,7 @@ type ScheduleRequest struct {
 	Crawl    CrawlRequest `json:"crawl"`
 	Dedup    bool         `json:"dedup,omitzero" doc:"Deduplicate each run against the last that finished with a seed saved. The first uses the crawl's dedup_against, if any."`
 	Paused   bool         `json:"paused,omitzero" doc:"Make no runs, and delete none."`
-	KeepDays *float64     `json:"keep_days,omitzero" exclusiveMinimum:"0" maximum:"36500" nullable:"true" doc:"Take older runs off the lists. In a collection all their captures stay. A run that has never been in one is deleted. Null, the default: keep all."`
+	KeepDays *float64     `json:"keep_days,omitzero" exclusiveMinimum:"0" maximum:"36500" nullable:"true" doc:"Take older runs off the lists. In a collection all their captures stay. If neither a run nor its schedule has had one, the run is deleted. Null, the default: keep all."`
 }
 
 // SchedulePatch changes the runs that are yet to be made. What it leaves out stays.

@@ -41,7 +41,7 @@ type looseEndsKey string
 // LooseEnds calls pace after each piece of work.
 func (x *Index) LooseEnds(ctx context.Context, id string, source Source, pace func()) (*LooseEnds, error) {
 	l, known := x.cache.Get(looseEndsKey(id)).(*LooseEnds)
-	if known && len(l.bySeed) == 0 {
+	if known && len(l.bySeed) == 0 && !l.unlisted { // Being listed may show that the crawl was cut short.
 		return l, nil
 	}
 	v, m, err := x.latestWithManifest(ctx, source)
@@ -52,7 +52,7 @@ func (x *Index) LooseEnds(ctx context.Context, id string, source Source, pace fu
 	for _, file := range m.Files {
 		files += digestOf(file.Index.GetObject())
 	}
-	if known && l.files == files {
+	if known && l.files == files && l.Cut == m.Coverage().Cut {
 		return l, nil
 	}
 	l = &LooseEnds{files: files, Coverage: m.Coverage(), Crawl: m.Crawl, Created: m.Created, bySeed: map[int64]*Ends{}, byDomain: map[string]*Ends{}}

@@ -82,6 +82,7 @@ func (m Manifest) Coverage() Coverage {
 		missed:   len(end.GetWarnings()) > 0 || end.GetFailed()+skipped(crawl.SkipNofollow, crawl.FailRobots) > 0,
 	}
 	c.Cut = c.CutEmbeds || stopped+skipped(crawl.FailHostPages, crawl.FailHostBytes, crawl.FailDomainPages, crawl.FailDomainBytes, crawl.FailLinkedFiles, crawl.SkipBacklog) > 0
+	c.Cut = c.Cut || m.Head.GetBacklogMark() == wire.PartlyListed
 	return c
 }
 

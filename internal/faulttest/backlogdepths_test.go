@@ -119,3 +119,21 @@ func TestAWatchFollowsWhatAWiderScopeAddedToARunThatThenEnded(t *testing.T) {
 		w.wantFromLaterRuns(4, "/next")
 	})
 }
+
+func TestAWatchFollowsWhatAWiderScopeAddedToARunThatLeftNothingPending(t *testing.T) {
+	t.Parallel()
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		w := n.openTwoWays()
+		n.links(w.short, "/")
+		first := w.submit(3, `"max_pages": 5`)
+		w.awaitSaved(first, w.long.url("/page"))
+		n.await("the last seed is asked for", func() bool { return n.timesAsked(w.short, "/") > 0 })
+		n.slowPacks.Store(true) // The saved pages cannot be read again before that seed ends the run.
+		n.call("PATCH /v1/crawls/"+first.ID, `{"scope": {"max_depth": 4}}`, nil)
+		if first = n.ended(first); first.Pending > 0 {
+			n.Fatalf("%d URLs are pending", first.Pending)
+		}
+		n.slowPacks.Store(false)
+		w.wantFromLaterRuns(4, "/next")
+	})
+}

@@ -193,6 +193,7 @@ type newsroom struct {
 	slowTables  atomic.Bool            // each read of a collection's tables takes five seconds
 	slow        atomic.Bool            // each read of an archive takes a second
 
+	slowPacks   atomic.Bool // each read of a pack takes a minute
 	slowSeeds   atomic.Bool // each read of a seed list takes two
 	slowCatalog atomic.Bool // so does each read of the catalog
 	farSearch   atomic.Bool // each read of a search index takes 20 ms
@@ -259,6 +260,8 @@ func (n *newsroom) restart(node string) {
 			return storetest.Fault{Delay: 2 * second, Err: ctx.Err()}
 		} else if n.farSearch.Load() && call.Op == storetest.Get && strings.HasPrefix(call.Name, "search/") {
 			return storetest.Fault{Delay: 20 * ms, Err: ctx.Err()}
+		} else if n.slowPacks.Load() && call.Op == storetest.Get && strings.HasPrefix(call.Name, store.SweptPrefix) {
+			return storetest.Fault{Delay: time.Minute, Err: ctx.Err()}
 		} else if n.slowSeeds.Load() && call.Op == storetest.Get && strings.HasPrefix(call.Name, "seeds/") {
 			return storetest.Fault{Delay: 2 * second, Err: ctx.Err()}
 		}

@@ -157,6 +157,8 @@ func TestKeepDaysSparesARunThatHasLeftItsCollectionOrOutlivedIt(t *testing.T) {
 		schedule := n.schedule(o, `"name": "weekly"`)
 		never := n.runNow(schedule)
 		n.call("PATCH /v1/schedules/"+schedule, `{"crawl": {"collection": "news"}}`, nil)
+		n.pruneAll(schedule)
+		n.wantStatus(http.StatusOK, "GET /v1/crawls/"+never.ID, "") // It looks like a run that an earlier format has moved out.
 		var running api.Crawl
 		n.call("POST /v1/schedules/"+schedule+"/run", "", &running)
 		n.call("PATCH /v1/crawls/"+running.ID, `{"collection": null}`, nil)

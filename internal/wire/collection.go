@@ -24,3 +24,7 @@ func (t *MemberTotals) Add(other *MemberTotals) {
 		t.First, t.Last = min(cmp.Or(t.First, other.First), cmp.Or(other.First, t.First)), max(t.Last, other.Last)
 	}
 }
+
+// PartlyListed is the Head.BacklogMark of a crawl whose saved pages may lead to URLs that the backlog lacks.
+// It is no backlog's mark, and the crawl counts as cut short, so the next run searches its pages.
+const PartlyListed = "~"

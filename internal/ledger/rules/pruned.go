@@ -29,10 +29,20 @@ func (s *Catalog) Prune(t *Tx, run Crawl, asked int64) error {
 	return s.deleteCrawl(t, run, asked, true)
 }
 
-// IsSpared reports whether keep_days leaves a run alone, since that has left its collection or outlived it.
+// IsSpared reports whether keep_days leaves a run alone, since that has left its collection or outlived it, or may have.
 func (s *Catalog) IsSpared(run Crawl) bool {
-	hasHadOne := run.Record.Collection != "" || run.Record.HasMoved || run.Spec.ReadsCollection()
-	return hasHadOne && s.collections.byID[run.Record.Collection] == nil
+	if s.collections.byID[run.Record.Collection] != nil {
+		return false
+	} else if run.Record.Collection != "" || run.Record.HasMoved || run.Spec.ReadsCollection() {
+		return true
+	}
+	// Formats before 15 did not note that a run had moved. Its schedule is the only sign.
+	schedule, err := s.schedules.Get(run.Record.Schedule)
+	if err != nil {
+		return true
+	}
+	spec, err := schedule.Spec()
+	return err != nil || spec.Collection != ""
 }
 
 // keepWhole completes the mark of a run that is being pruned in a collection.

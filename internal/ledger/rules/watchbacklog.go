@@ -180,9 +180,13 @@ func (s *Collections) ChangeBacklog(t *Tx, c BacklogChange) {
 		// A run that began before the list was doubted has trusted it, and has not searched the runs before it.
 		// A cancel leaves links in a divided crawl's mail, and pages that its root has not adopted. No frontier has those.
 		inTransit := now.isDivided() && now.state() == crawl.Cancelled
-		isPartial := c.Unlisted || c.Partial[ended.ID] || inTransit
-		if head.BacklogMark = markOf(c.Collection, c.After); isPartial || now.record.Created < c.After.GetDoubtedAt() {
+		switch {
+		case c.Partial[ended.ID]:
+			head.BacklogMark = wire.PartlyListed
+		case c.Unlisted, inTransit, now.record.Created < c.After.GetDoubtedAt():
 			head.BacklogMark = noBacklog
+		default:
+			head.BacklogMark = markOf(c.Collection, c.After)
 		}
 		if w := c.Overflows[ended.ID]; w != nil {
 			head.Position = head.Position.Concluded(&wire.Conclusion{Warnings: []*wire.Warning{w}})
