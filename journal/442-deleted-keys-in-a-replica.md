@@ -16,7 +16,7 @@ An era's first baton is its name, so beginning one takes one write. A take-over 
 
 Format 14's folder may be too full to list. Its owner lists only from the baton that it holds, and a take-over only the last hour. The first renewal leaves one more baton there, which shuts out a copy that still runs format 14.
 
-`TestNoFaultCostsAnOwnerItsBaton` asked for exactly two objects right after a take-over. It now asks for two after the heir's next renewal, beside those in format 14's folder.
+`TestNoFaultCostsAnOwnerItsBaton` asked for exactly two objects right after a take-over. It now asks for two after the heir's next renewal, beside the one in format 14's folder.
 
 ## The other folders
 A list of what we have copied, kept in the main store, would spare the listings. But those matter most when that store is lost or has gone back.

@@ -57,7 +57,7 @@ func TestNoFaultCostsAnOwnerItsBaton(t *testing.T) {
 			}
 			left := slices.DeleteFunc(shared.Objects(), func(o store.Object) bool { return strings.HasPrefix(o.Name, "serves/baton/") })
 			hold, err := stranger.Check(t.Context())
-			if _, former := owner.Check(t.Context()); err != nil || hold.Permitted || !errors.Is(former, store.ErrNotOwner) || len(left) != 2 {
+			if _, former := owner.Check(t.Context()); err != nil || hold.Permitted || !errors.Is(former, store.ErrNotOwner) || len(left) != 2 || len(shared.Objects()) != 3 {
 				t.Errorf("seed %d: after a take-over the heir has %v, %v, the first owner %v, and the store %v", seed, hold, err, former, shared.Objects())
 			}
 		})
