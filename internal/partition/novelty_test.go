@@ -100,7 +100,7 @@ func tracked(requests map[string]int) func(*wire.Task) *wire.Result {
 	}
 }
 
-func TestOnlyOnePageOfASiteIsFetchedTwiceAndEachOfItsNamesHasOneRecord(t *testing.T) {
+func TestEachPageIsFetchedTwiceAndEachOfItsNamesHasOneRecord(t *testing.T) {
 	for _, crashes := range []bool{false, true} {
 		requests := map[string]int{}
 		b := newBench(t, func(s *crawl.Spec) {
@@ -112,11 +112,11 @@ func TestOnlyOnePageOfASiteIsFetchedTwiceAndEachOfItsNamesHasOneRecord(t *testin
 		} else {
 			b.runToEnd()
 		}
-		if got := b.head.Position; got.Saved != 21 || got.Discovered != 21 || got.Skips[string(crawl.SkipAlias)] != 14 {
+		if got := b.head.Position; got.Saved != 21 || got.Discovered != 21 || got.Skips[string(crawl.SkipAlias)] != 10 {
 			t.Errorf("position %v", got)
 		}
 		for story, n := range requests {
-			if want := 1 + strings.Count(story, "story0"); n != want && !crashes {
+			if n != 2 && !crashes {
 				t.Errorf("%s was fetched %d times", story, n)
 			}
 		}

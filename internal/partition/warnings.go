@@ -2,7 +2,6 @@ package partition
 
 import (
 	"cmp"
-	"net/http"
 	"slices"
 	"strings"
 
@@ -91,7 +90,7 @@ func (p *tally) warnOfStatus(e crawl.Entry, status int, redirects bool) {
 	switch {
 	case status/100 == 2:
 		p.counts.NoSeedSaved = p.counts.NoSeedSaved && !e.IsSeed()
-	case isRefusal(status):
+	case crawl.IsRefusal(status), crawl.IsRateLimit(status):
 		p.warnBlocked(e)
 	case crawl.IsWorthARetry(status), p.spec.Retry.WasSeed(e) && !redirects:
 		p.warnFailed(e)
@@ -117,12 +116,6 @@ func (p *tally) warnOfSchemes(page crawl.Entry, links int64) {
 	if links > 0 && p.spec.Scope.FollowsLinksOf(page) {
 		p.warn(crawl.WarnScheme, links, page.URL)
 	}
-}
-
-// isRefusal reports whether a status means that the page exists, but not for us.
-func isRefusal(status int) bool {
-	return status == http.StatusUnauthorized || status == http.StatusForbidden ||
-		status == http.StatusTooManyRequests || status == http.StatusUnavailableForLegalReasons
 }
 
 // warnOfFailure notes a URL that was given up without a response.

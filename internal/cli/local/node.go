@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"syscall"
@@ -41,6 +42,8 @@ type node struct {
 	ownGroup bool
 	niceness int // zero for the usual priority
 	loop     sync.WaitGroup
+
+	firstFlags []string // orders for its first start, which a restart must not give again
 
 	mu      sync.Mutex
 	process *os.Process // the latest
@@ -126,7 +129,8 @@ func (n *node) launch() (*exec.Cmd, error) {
 		return nil, err
 	}
 
-	argv := n.Argv
+	argv := slices.Concat(n.Argv, n.firstFlags)
+	n.firstFlags = nil
 	if nice, err := exec.LookPath("nice"); err == nil && n.niceness > 0 {
 		argv = append([]string{nice, "-n", strconv.Itoa(n.niceness)}, argv...)
 	}

@@ -45,11 +45,11 @@ func (c *Cluster) plan(host, publicHost string) {
 		port := strconv.Itoa(c.publicPorts.First + i)
 		c.public = append(c.public, "http://"+net.JoinHostPort(reachableAt(publicHost), port))
 		flags := []string{"--listen", listen[i], "--advertise", join[i], "--peers", strings.Join(peers, ","), "--public-listen", net.JoinHostPort(publicHost, port)}
-		if c.cfg.RendererFlags == nil { // An earlier run may have had one.
-			flags = append(flags, "--forget-renderers")
-		}
 		n := c.newNode("coordinator", numbered("c", i), "", append(flags, c.cfg.CoordinatorFlags...))
 		n.env, n.ownGroup = env, ownGroup
+		if c.cfg.RendererFlags == nil { // An earlier run may have had one.
+			n.firstFlags = []string{"--forget-renderers"}
+		}
 		c.coordinators = append(c.coordinators, n)
 	}
 	env = append(os.Environ(), "FAIRSHARE_TOKEN="+rpc.WorkerToken(cmp.Or(c.cfg.secret, c.cfg.Token)), "FAIRSHARE_OLD_TOKEN=")

@@ -122,7 +122,7 @@ func (s *Service) lead(ctx context.Context) error {
 	if s.cfg.CountChanges != nil {
 		tasks.Go(func() error { return s.cfg.CountChanges(ctx, term) })
 	}
-	tasks.Go(func() error { return l.noteRenderers(ctx, &s.forgetRenderers) })
+	tasks.Go(func() error { return l.noteRenderers(ctx) })
 	tasks.Go(func() error { return s.shunLostStore(ctx, ownStore) })
 	tasks.Go(func() error { return s.yieldToRecovery(ctx) })
 	tasks.Go(func() error { return wait.Every(ctx, planInterval, l.shares.plan) })

@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/ledger"
@@ -56,13 +55,25 @@ func (r *renderers) live(knownFor time.Duration) (live []*wire.RendererReport) {
 }
 
 // noteRenderers has the ledger say that the cluster has renderers once one has been heard, until ctx ends. No absence
-// undoes that, since it may be an outage of any length. Only the operator can, and that order is carried out once.
-func (l *leader) noteRenderers(ctx context.Context, forget *atomic.Bool) error {
+// undoes that, since it may be an outage of any length. Only the operator can: see ForgetRenderers.
+func (l *leader) noteRenderers(ctx context.Context) error {
 	return wait.Every(ctx, planInterval, func() error {
-		has := len(l.renderers.live(0)) > 0 || ledger.View(l.term.Ledger, (*rules.Workers).HasRenderers) && !forget.Load()
-		if has == ledger.View(l.term.Ledger, (*rules.Workers).HasRenderers) || l.term.Update(ctx, func(s *rules.State, t *rules.Tx) { s.Workers.SetHasRenderers(t, has) }) == nil { // or it is tried again
-			forget.Store(false)
+		if len(l.renderers.live(0)) > 0 && !ledger.View(l.term.Ledger, (*rules.Workers).HasRenderers) {
+			_ = l.term.Update(ctx, func(s *rules.State, t *rules.Tx) { s.Workers.SetHasRenderers(t, true) }) // or it is tried again
 		}
 		return nil
 	})
+}
+
+// ForgetRenderers has the ledger say that the cluster has no renderers, until one announces itself. The order is about the renderers
+// that there were when it was given. So a coordinator carries it out as it starts, and never keeps it until it leads.
+func ForgetRenderers(ctx context.Context, l *ledger.Ledger) {
+	forget := func(s *rules.State, t *rules.Tx) error {
+		if s.Workers.HasRenderers() {
+			s.Workers.SetHasRenderers(t, false)
+		}
+		return nil
+	}
+	for l.Update(ctx, ledger.OwnWork, forget) != nil && wait.Sleep(ctx, planInterval) {
+	}
 }

@@ -37,11 +37,10 @@ type Config struct {
 	MaxWidth     int   // zero: gate.DefaultMaxWidth
 	WarmRate     int64 // zero: DefaultWarmRate
 
-	ForgetRenderers bool          // the cluster is to do without, until one announces itself
-	Dialer          *fetch.Dialer // to webhooks
-	Upkeep          upkeep.Policy
-	Fixity          fixity.Options
-	Log             *slog.Logger
+	Dialer *fetch.Dialer // to webhooks
+	Upkeep upkeep.Policy
+	Fixity fixity.Options
+	Log    *slog.Logger
 }
 
 // A Service answers the calls for the leader while its coordinator leads, and refuses them otherwise.
@@ -52,17 +51,13 @@ type Service struct {
 	background *store.Yielding
 	checked    *store.Yielding // fixity's, so that upkeep never waits behind that
 	collector  *upkeep.Collector
-
-	forgetRenderers atomic.Bool // until that is done
 }
 
 // New returns a Service that is yet to Run.
 func New(cfg Config) *Service {
 	background := &store.Yielding{Store: cfg.Store}
 	collector := upkeep.NewCollector(upkeep.Config{Ledger: cfg.Ledger, Store: background, CheckStore: cfg.CheckStore, Log: cfg.Log})
-	s := &Service{cfg: cfg, background: background, checked: &store.Yielding{Store: cfg.Store}, collector: collector}
-	s.forgetRenderers.Store(cfg.ForgetRenderers)
-	return s
+	return &Service{cfg: cfg, background: background, checked: &store.Yielding{Store: cfg.Store}, collector: collector}
 }
 
 // Leads reports whether this coordinator is serving a term.

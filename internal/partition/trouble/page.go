@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -40,7 +41,7 @@ const (
 
 func causeOf(f *Failure) cause {
 	switch {
-	case f.Status == 429:
+	case crawl.IsRateLimit(int(f.Status)):
 		return refusal
 	case f.Kind == wire.Failure_DROPPED:
 		return dropped

@@ -14,8 +14,8 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
-// What an origin has shown of a tracking parameter. One pair of URLs that got the same answer makes the parameter idle.
-// One pair that got different answers outweighs any number of those.
+// What has been shown of a tracking parameter. It is idle at one page once two of that page's URLs have got the same answer,
+// since a site may ignore it on one page and heed it on the next. One pair that got different answers makes it heeded at the whole origin.
 const idleParameter, heededParameter = "idle", "heeded"
 
 // Original returns the saved URL of which this one is only another name, if the Tracker remembers one.
@@ -34,16 +34,22 @@ func (t *Tracker) Original(url string) (original string, ok bool) {
 	}
 	differing := urlwords.TrackingDifference(url, original)
 	for _, name := range differing {
-		if shown, _ := t.originals.get(parameterKey(url, name)); shown != idleParameter {
+		atOrigin, _ := t.originals.get(heededKey(url, name))
+		if atPage, _ := t.originals.get(idleKey(url, name)); atOrigin == heededParameter || atPage != idleParameter {
 			return "", false
 		}
 	}
 	return original, len(differing) > 0 || untracked != urlwords.Untracked(original)
 }
 
-func parameterKey(url, name string) uint64 {
-	return mix(xxh3.HashString(weburl.Origin(url))+trackingKey, xxh3.HashString(name))
+func parameterKey(where, name string) uint64 {
+	return mix(xxh3.HashString(where)+trackingKey, xxh3.HashString(name))
 }
+
+// idleKey is the same for all of a page's URLs, whatever their sessions.
+func idleKey(url, name string) uint64 { return parameterKey(urlwords.Bare(url), name) }
+
+func heededKey(url, name string) uint64 { return parameterKey(weburl.Origin(url), name) }
 
 // A firstName is the first saved URL among those that differ only in tracking parameters.
 type firstName struct {
@@ -119,9 +125,9 @@ func (t *Tracker) compare(first firstName, second *page) {
 		return
 	}
 	for _, name := range urlwords.TrackingDifference(first.url, second.Entry.URL) {
-		key := parameterKey(first.url, name)
-		if answer != first.answer {
-			t.originals.put(key, heededParameter)
+		if key := idleKey(first.url, name); answer != first.answer {
+			t.originals.put(key, heededParameter) // It stays if the origin's note is forgotten.
+			t.originals.put(heededKey(first.url, name), heededParameter)
 		} else if _, known := t.originals.get(key); !known {
 			t.originals.put(key, idleParameter)
 		}

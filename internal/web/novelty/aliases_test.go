@@ -103,10 +103,10 @@ func TestPagesAreNotFetchedAgainForEachSession(t *testing.T) {
 	}
 }
 
-func TestPagesAreNotFetchedAgainForEachSource(t *testing.T) {
-	for format, most := range map[string]int64{"utm_source=related&utm_content=%d": 42, "fbclid=x%d": 42, "herkunft=story-%d": 801, "ref=%d": 801, "src=rel&pos=s%d": 801} {
+func TestPagesAreFetchedTwiceAndNotForEachSource(t *testing.T) {
+	for format, most := range map[string]int64{"utm_source=related&utm_content=%d": 81, "fbclid=x%d": 81, "herkunft=story-%d": 801, "ref=%d": 801, "src=rel&pos=s%d": 801} {
 		check := checkAliases
-		if most > 42 {
+		if most > 81 {
 			check = hasNoAliases
 		}
 		specimen{format, func(r request) answer {
@@ -115,6 +115,20 @@ func TestPagesAreNotFetchedAgainForEachSource(t *testing.T) {
 			return answer{title: r.Path, real: r.Path, links: each(1, 21, func(i int) string { return fmt.Sprintf("/story/%d?"+format, (n+i)%40, n) })}
 		}, 41, most}.check(t, check)
 	}
+}
+
+func TestOnePageThatIgnoresAParameterDoesNotSpeakForAnother(t *testing.T) {
+	specimen{"offers", func(r request) answer {
+		switch r.Path {
+		case "/":
+			return answer{title: "Shop", real: "/", links: []string{"/about?utm_content=top", "/about?utm_content=foot", "/offers"}}
+		case "/offers":
+			return answer{title: "Offers", real: r.Path, links: each(1, 9, func(i int) string { return fmt.Sprint("/offer?utm_content=", word(i)) })}
+		case "/offer":
+			return answer{title: "Offer " + r.RawQuery, real: r.RawQuery}
+		}
+		return answer{title: "About", real: r.Path}
+	}, 11, 12}.check(t, hasNoAliases)
 }
 
 func TestATrackingParameterThatASiteHeedsMakesNoAlias(t *testing.T) {

@@ -21,7 +21,7 @@ import (
 func answerOf(x *fetch.Exchange) wire.Answer {
 	own, cached := wire.Answer_FILE, wire.Answer_CACHED_FILE
 	switch {
-	case x.Status == http.StatusForbidden:
+	case crawl.IsRefusal(x.Status):
 		return wire.Answer_FORBIDDEN
 	case x.Status/100 != 2, x.Live:
 		own, cached = wire.Answer_OTHER, wire.Answer_CACHED
@@ -104,7 +104,7 @@ func (p *Pipeline) badResponse(v *visit, r *response) *wire.Failure {
 		failure.Broke = &wire.Break{Got: r.BodySize(), Missing: r.Missing()}
 	}
 	retryAfter := r.RetryAfter()
-	if r.Status == http.StatusTooManyRequests || r.Status == http.StatusServiceUnavailable && retryAfter == 0 {
+	if crawl.IsRateLimit(r.Status) || r.Status == http.StatusServiceUnavailable && retryAfter == 0 {
 		failure.Kind = wire.Failure_OVERLOADED // 503 is what nginx's rate limits answer
 	}
 	if retryAfter > 0 {
@@ -112,7 +112,7 @@ func (p *Pipeline) badResponse(v *visit, r *response) *wire.Failure {
 		p.shared.cfg.RetryAfter(weburl.Host(r.task.Url), v.lastEnd.Add(retryAfter))
 	}
 	failure.RetryAfter = retryAfter > 0
-	failure.HasResult = r.task.LastTry && r.Status != http.StatusTooManyRequests && (r.task.Postponed || !failure.RetryAfter)
+	failure.HasResult = r.task.LastTry && !crawl.IsRateLimit(r.Status) && (r.task.Postponed || !failure.RetryAfter)
 	if failure.HasResult {
 		p.capture(r)
 	} else {
