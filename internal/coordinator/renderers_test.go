@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -51,5 +52,36 @@ func TestOnlyTheOperatorMakesAClusterForgetItsRenderersAndOnlyUntilOneComes(t *t
 			client.Settle()
 			network.Close()
 		}
+	})
+}
+
+func TestAnOrderToForgetRenderersIsNotKeptUntilItsCoordinatorLeads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		kv, objects, network := ledgertest.NewCluster(), storetest.New(), rpctest.New()
+		ctx, stop := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		var leading atomic.Value
+		leading.Store("first")
+		for _, name := range []string{"first", "second"} {
+			node := coordinator.New(coordinator.Parts{
+				Address: name, Store: objects, Network: network.From(name), Secret: secret, ForgetRenderers: true, Log: slog.New(slog.DiscardHandler),
+			})
+			node.Register(network.Listen(name))
+			client := kv.Client(0)
+			running.Go(func() { _ = node.Run(ctx, client, func() bool { return leading.Load() == name }); client.Settle() })
+		}
+		time.Sleep(5 * time.Second)
+		must(rpc.NewLeaderClient(network.From("renderer").Conn("first")).Announce(ctx, &wire.RendererReport{Name: "r"}))
+		time.Sleep(time.Minute)
+		leading.Store("second")
+		time.Sleep(time.Minute)
+		conn, lease := network.From("worker").Conn("second"), &wire.Lease{Id: "a", Name: "w", Slots: 8}
+		must(rpc.NewLedgerClient(conn).Renew(ctx, &wire.RenewRequest{Lease: lease, First: true}))
+		if !must(rpc.NewLeaderClient(conn).Report(ctx, &wire.Usage{Lease: lease.Id})).HasRenderers {
+			t.Error("the new leader has forgotten the renderer")
+		}
+		stop()
+		running.Wait()
+		network.Close()
 	})
 }

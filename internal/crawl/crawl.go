@@ -68,7 +68,7 @@ const (
 // SkipCookieCheck counts the URLs through which a page has redirected back to itself. They are in no other count.
 const SkipCookieCheck Skip = "cookie_check"
 
-// SkipLookAlike counts the saved pages that RenderAuto has passed over. WarnNotRendered has them only if a later page like them needed a browser.
+// SkipLookAlike counts the saved pages that RenderAuto has passed over. WarnSampled has them too.
 const SkipLookAlike Skip = "look_alike_not_rendered"
 
 // SkipAlias counts URLs that were saved as other names of a page, without a request.

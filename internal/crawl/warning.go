@@ -19,6 +19,7 @@ const (
 	WarnProtected        WarningCode = "film_protected"
 	WarnNeedsBrowser     WarningCode = "needs_browser"
 	WarnNotRendered      WarningCode = "not_rendered"
+	WarnSampled          WarningCode = "scripts_sampled"
 	WarnRenderIncomplete WarningCode = "render_incomplete"
 	WarnNotCaptured      WarningCode = "not_captured"
 	WarnConsentWall      WarningCode = "consent_wall"
@@ -106,8 +107,10 @@ func (c WarningCode) Advice() string {
 			"Crawl again with render set to auto. The cluster must have a renderer, which needs Chromium."
 	case WarnNotRendered:
 		return "No browser ran the scripts of these pages, so the files that the scripts load may be missing. " +
-			"If the cluster had no renderer, or too few, ask the operator for more and crawl again. If the crawl reached max_pages or was cancelled, crawl again and let the crawl finish. " +
-			"Otherwise the crawl passed over these pages, because similar pages had loaded nothing. Then crawl again with render set to all."
+			"If the cluster had no renderer, or too few, ask the operator for more and crawl again. If the crawl reached max_pages or was cancelled, crawl again and let the crawl finish."
+	case WarnSampled:
+		return "No browser ran the scripts of these pages, because the crawl had already run 500 pages, and pages like these had loaded nothing new. " +
+			"Most such pages are whole, but one can lack files that only its own scripts load. To run every page, crawl again with render set to all."
 	case WarnRenderIncomplete:
 		return "The scripts of these pages did not run to their end, so some of the files that they load may be missing. The scripts took too much time or memory, kept asking for more, or needed files that did not come. " +
 			"Check the pages in replay. No setting raises the browser's bounds. If a long list was cut short, give the missing items as seeds. If a seed's script leaves for a site that you want, add that site as a seed."

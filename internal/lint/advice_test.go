@@ -50,6 +50,7 @@ var adviceTests = map[string]string{
 	"nofollow":                   followsAdvice,
 	"not_captured":               "internal/renderer TestAPagersFormIsSentOnlyOnceTheAdviceIsFollowed",
 	"not_rendered":               followsAdvice,
+	"scripts_sampled":            "internal/partition TestPagesThatWerePassedOverGetTheirFilesWithRenderSetToAll",
 	"proxy_error":                "lab/e2e TestAProxyThatGetsNamesHasNoGatewayErrorSavedAndARetryGetsThePage",
 	"redirect_loop":              followsAdvice,
 	"render_incomplete":          "internal/renderer TestTheItemsOfAListThatIsCutShortAreSavedAsSeeds",

@@ -13,7 +13,7 @@ import (
 func TestPagesThatWerePassedOverGetTheirFilesWithRenderSetToAll(t *testing.T) {
 	const pages, first = 100, rendering.CloseAfter + 1
 	for _, render := range []string{crawl.RenderAuto, crawl.RenderAll} {
-		b := newScriptedBench(t, pages, func(s *crawl.Spec) { s.Render = render })
+		b := newSamplingBench(t, pages, func(s *crawl.Spec) { s.Render = render })
 		var wanted []string
 		loads := map[string][]string{}
 		for n := first; n < pages; n++ {
@@ -26,7 +26,7 @@ func TestPagesThatWerePassedOverGetTheirFilesWithRenderSetToAll(t *testing.T) {
 		for _, url := range wanted {
 			lacking += 1 - saved[url]
 		}
-		if warns, isAuto := b.warnings()[crawl.WarnNotRendered] != "", render == crawl.RenderAuto; warns != isAuto || lacking > 0 != isAuto {
+		if warns, isAuto := b.warnings()[crawl.WarnSampled] != "", render == crawl.RenderAuto; warns != isAuto || lacking > 0 != isAuto {
 			t.Errorf("with %s it lacks %d files, and warns %v", render, lacking, b.warnings())
 		}
 	}

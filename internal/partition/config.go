@@ -45,6 +45,8 @@ type Config struct {
 
 	// AdServers are the hosts that count as advertising.
 	AdServers adservers.List
+	// SamplesAtOnce lets a test of sampling do without the pages of rendering.SampleAfter.
+	SamplesAtOnce bool
 	// Renderers returns the addresses of those that are live. If there is none, it reports
 	// whether the cluster may have some all the same. Nil means that it has none.
 	Renderers func() (live []string, expected bool)

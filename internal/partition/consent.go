@@ -1,6 +1,7 @@
 package partition
 
 // A visitor's consent to a site's notice is for the whole crawl, so its cookies go to all pages, even if they look like ids.
+// But the site may start a session in the same answer. That counts as a seed's id: a page gets it only if it is turned away.
 // A notice may lie at another domain than its site, so in a divided crawl such cookies go into the mail.
 
 import (

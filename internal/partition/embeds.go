@@ -24,8 +24,8 @@ func (p *hosts) tellGate(now time.Time, host string, end *wire.VisitEnd) {
 	if end.Refused {
 		p.table.RestInFull(now, host)
 	}
-	status := int(end.Failure.GetStatus())
-	overloaded := crawl.IsRateLimit(status) || status == http.StatusServiceUnavailable
+	status := end.Failure.GetStatus()
+	overloaded := status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable
 	if end.FirstByteNs > 0 || overloaded {
 		p.table.Answered(now, host, time.Duration(end.FirstByteNs), overloaded)
 	}

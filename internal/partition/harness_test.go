@@ -50,6 +50,9 @@ type bench struct {
 	site    func(*wire.Task) *wire.Result
 	webDown bool
 	halted  bool
+
+	samplesAtOnce bool
+
 	stalled time.Duration
 	cut     func() bool // of the route, whether or not it has been noticed
 	// renderer answers a job, or returns nil as if the call had failed. Without it the cluster has none.
@@ -109,6 +112,7 @@ func (b *bench) open() (*Partition, error) {
 	cfg := Config{Store: b.store, Pool: b.pool, Memory: b.memory.Open("", func() { b.woken.Store(true) }), Patterns: crawl.NewPatternCache(1 << 20), Agent: b.agent,
 		NewName: b.newName, Wake: func() { b.woken.Store(true) }, RequestCommit: func() {}}
 	cfg.WebReachedSince = func(time.Time, string) bool { return b.cut == nil || !b.cut() }
+	cfg.SamplesAtOnce = b.samplesAtOnce
 	cfg.Halted = func() bool { return b.halted }
 	cfg.Stalled = func() time.Duration { return b.stalled }
 	cfg.WebDown = func() bool { return b.webDown }

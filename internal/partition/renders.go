@@ -155,9 +155,19 @@ func (p *renderedCrawl) Warn(code crawl.WarningCode, count int64, example string
 	p.tally.warn(code, count, example)
 }
 
-func (p *renderedCrawl) PassOver() {
-	p.counts.Skips[string(crawl.SkipLookAlike)]++
+func (p *renderedCrawl) SampleAfter() int64 {
+	if p.cfg.SamplesAtOnce {
+		return 0
+	}
+	return rendering.SampleAfter
 }
+
+func (p *renderedCrawl) PassOver(url string) {
+	p.counts.Skips[string(crawl.SkipLookAlike)]++
+	p.tally.warn(crawl.WarnSampled, 1, url)
+}
+
+func (p *renderedCrawl) IsInScope(url string) bool { return p.terms.Scope.Covers(url) }
 
 func (p *renderedCrawl) Changed() {
 	p.changes.results++

@@ -107,7 +107,7 @@ func TestNoPageLosesItsRenderWhenHoldersDie(t *testing.T) {
 }
 
 func TestAutoRendersOnlyWhereThatMayFindSomething(t *testing.T) {
-	b := newScriptedBench(t, 500, func(*crawl.Spec) {})
+	b := newSamplingBench(t, 500, func(*crawl.Spec) {})
 	site := b.site
 	b.site = func(task *wire.Task) *wire.Result {
 		result := site(task)
@@ -125,7 +125,7 @@ func TestAutoRendersOnlyWhereThatMayFindSomething(t *testing.T) {
 	if want := 1 + rendering.CloseAfter + 500/rendering.SampleEvery; len(rounds) < want || len(rounds) > want+3 {
 		t.Errorf("rendered %d pages, want about %d", len(rounds), want)
 	}
-	b.wantWarningCounts(nil)
+	b.wantOnlySampling(501, rounds)
 }
 
 func TestASeedsRouteIsRenderedHoweverItsDocumentIsSpeltAndInARetry(t *testing.T) {
@@ -353,9 +353,9 @@ func TestLongSeedsDoNotMultiplyIntoCallsToRenderers(t *testing.T) {
 	}
 }
 
-func TestAutoWarnsOfThePagesThatItPassedOverOnceASampleFindsSomething(t *testing.T) {
+func TestAutoWarnsOfThePagesThatItPassedOverAndGoesOnOnceASampleFindsSomething(t *testing.T) {
 	const pages = 100
-	b := newScriptedBench(t, pages, func(*crawl.Spec) {})
+	b := newSamplingBench(t, pages, func(*crawl.Spec) {})
 	idle := map[string]bool{}
 	rounds := b.browsing(func(page string) []string {
 		if idle[page] || len(idle) < rendering.CloseAfter {
@@ -368,7 +368,7 @@ func TestAutoWarnsOfThePagesThatItPassedOverOnceASampleFindsSomething(t *testing
 	if len(rounds) != 1+pages-(rendering.SampleEvery-1) {
 		t.Errorf("rendered %d pages", len(rounds))
 	}
-	b.wantWarningCounts(map[crawl.WarningCode]int64{crawl.WarnNotRendered: rendering.SampleEvery - 1})
+	b.wantWarningCounts(map[crawl.WarningCode]int64{crawl.WarnSampled: rendering.SampleEvery - 1})
 }
 
 // A new leader names no renderers for a moment.
@@ -486,7 +486,7 @@ func TestAutoRendersThePagesThatHaveWhatTheirScriptsLookFor(t *testing.T) {
 		return n
 	}
 	for _, first := range []int{0, 19} { // the first page with a gallery
-		b := newScriptedBench(t, pages, func(*crawl.Spec) {})
+		b := newSamplingBench(t, pages, func(*crawl.Spec) {})
 		site := b.site
 		b.site = func(task *wire.Task) *wire.Result {
 			result, n := site(task), number(task.Url)
@@ -519,7 +519,7 @@ func TestAutoRendersThePagesThatHaveWhatTheirScriptsLookFor(t *testing.T) {
 		if len(rounds) > pages/3 {
 			t.Errorf("it rendered %d pages", len(rounds))
 		}
-		b.wantWarningCounts(nil)
+		b.wantOnlySampling(1+pages, rounds)
 	}
 }
 

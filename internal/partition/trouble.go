@@ -3,6 +3,7 @@ package partition
 // This file tells a host's machine for trouble how its requests have ended, and keeps what that concludes in the log.
 
 import (
+	"net/http"
 	"strings"
 	"time"
 
@@ -158,7 +159,7 @@ func (p *triage) standing(page crawl.Entry, f *wire.Failure) wire.HostStanding {
 		return wire.HostStanding_ANSWERED
 	case p.history.hasForgottenAnswers() && p.frontier.Used(weburl.Host(page.URL)).Bytes > 0:
 		return wire.HostStanding_ANSWERED
-	case !page.IsSeed() && !crawl.IsRateLimit(int(f.Status)): // One that limits our rate is alive, and worth a wait.
+	case !page.IsSeed() && f.Status != http.StatusTooManyRequests: // One that limits our rate is alive, and worth a wait.
 		return wire.HostStanding_STRANGER
 	case page.IsSeed() && f.Status != 0 && !p.spec.Retry.WasEmbed(page):
 		return wire.HostStanding_FAILING_SEED

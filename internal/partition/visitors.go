@@ -33,10 +33,12 @@ func (p *jars) hasOwnVisitor(t *task) bool {
 // lackedIDs returns the ids of a task's seed that it goes without.
 func (p *jars) lackedIDs(now time.Time, t *task) cookies.List {
 	seeds := p.cookies.For(cookies.FromSeed(t.item.Seed), t.host.name)
-	if len(seeds) == 0 || !p.hasOwnVisitor(t) {
+	consent := p.cookies.For(cookies.Consenting, t.host.name)
+	if len(seeds)+len(consent) == 0 || !p.hasOwnVisitor(t) {
 		return nil
 	}
-	return seeds.IDs().For(now, t.item.URL)
+	sessions, _ := consent.SplitSessions(seeds)
+	return seeds.IDs().With(now, sessions).For(now, t.item.URL)
 }
 
 // planWalk takes a task that has been turned away and is being lent, with the cookies that it now gets. If those have

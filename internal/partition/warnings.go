@@ -2,6 +2,7 @@ package partition
 
 import (
 	"cmp"
+	"net/http"
 	"slices"
 	"strings"
 
@@ -90,7 +91,7 @@ func (p *tally) warnOfStatus(e crawl.Entry, status int, redirects bool) {
 	switch {
 	case status/100 == 2:
 		p.counts.NoSeedSaved = p.counts.NoSeedSaved && !e.IsSeed()
-	case crawl.IsRefusal(status), crawl.IsRateLimit(status):
+	case crawl.IsRefusal(status), status == http.StatusTooManyRequests:
 		p.warnBlocked(e)
 	case crawl.IsWorthARetry(status), p.spec.Retry.WasSeed(e) && !redirects:
 		p.warnFailed(e)

@@ -68,9 +68,13 @@ func TestWarningsSayWhatIsMissing(t *testing.T) {
 		"a refused seed with links": {
 			seed: withStatus(403, linking(crawl.HopLink, page)), page: &wire.Result{Status: 200},
 			want: warnings{crawl.WarnSeedBlocked: "1 " + seed}, noSeed: true},
-		"a forbidden seed": {disallow: "/", want: warnings{crawl.WarnSeedBlocked: "1 " + seed}, noSeed: true},
-		"a forbidden page": {disallow: "/page", seed: home, want: warnings{crawl.WarnURLBlocked: "1 " + page}},
-		"a server error":   {seed: home, page: &wire.Result{Status: 501}, want: warnings{crawl.WarnURLFailed: "1 " + page}},
+		"a forbidden seed":    {disallow: "/", want: warnings{crawl.WarnSeedBlocked: "1 " + seed}, noSeed: true},
+		"a forbidden page":    {disallow: "/page", seed: home, want: warnings{crawl.WarnURLBlocked: "1 " + page}},
+		"a page that is gone": {seed: home, page: &wire.Result{Status: 410}},
+		"a shop's limit":      {seed: home, page: &wire.Result{Status: 430}, want: warnings{crawl.WarnURLBlocked: "1 " + page}},
+		"a filter":            {seed: home, page: &wire.Result{Status: 406}, want: warnings{crawl.WarnURLBlocked: "1 " + page}},
+		"a made-up status":    {seed: home, page: &wire.Result{Status: 999}, want: warnings{crawl.WarnURLBlocked: "1 " + page}},
+		"a server error":      {seed: home, page: &wire.Result{Status: 501}, want: warnings{crawl.WarnURLFailed: "1 " + page}},
 		"a private address": {
 			seed: &wire.Result{Outcome: wire.Outcome_REFUSED},
 			want: warnings{crawl.WarnSeedFailed: "1 " + seed, crawl.WarnAddressRefused: "1 " + seed}, noSeed: true},

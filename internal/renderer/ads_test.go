@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
 	"github.com/harborlight/fairshare/internal/crawl"
 )
@@ -29,7 +30,7 @@ func advertisedSite(w http.ResponseWriter, r *http.Request) {
 }
 
 func newAdvertisedWeb(t *testing.T) *scriptedWeb {
-	return newScriptedWebAt(t, "*", advertisedSite)
+	return newScriptedWebAt(t, "*", advertisedSite, samplingAtOnce)
 }
 
 func countWith(requests []string, part string) (n int) {
@@ -54,7 +55,8 @@ func TestAdvertisingIsSampledAndTheAdviceGetsAllOfIt(t *testing.T) {
 		if calls, banners := countWith(got, "/call?"), countWith(got, "/banner?"); calls != c.pages || banners != c.pages || countWith(got, "/photo?") != advertisedPages {
 			t.Errorf("under %s it made %d calls and fetched %d banners, not %d: %q", done.Ads, calls, banners, c.pages, got)
 		}
-		if isLimited := c.pages < advertisedPages; isLimited != strings.Contains(adviceOf(done, crawl.WarnAdsLeftOut), "ads set to all") || len(done.Warnings) > 1 {
+		unsampled := slices.DeleteFunc(slices.Clone(done.Warnings), func(w api.Warning) bool { return w.Code == crawl.WarnSampled })
+		if isLimited := c.pages < advertisedPages; isLimited != strings.Contains(adviceOf(done, crawl.WarnAdsLeftOut), "ads set to all") || len(unsampled) > 1 {
 			t.Errorf("under %s it warned of %+v", done.Ads, done.Warnings)
 		} else if isLimited && done.Skips[crawl.SkipLookAlike] < advertisedPages/2 {
 			t.Errorf("under %s advertising has kept the pages from being sampled: %v", done.Ads, done.Skips)

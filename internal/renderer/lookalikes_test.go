@@ -38,9 +38,10 @@ func TestALookAlikeThatGivesItsScriptsSomethingElseIsRendered(t *testing.T) {
 					}
 					fmt.Fprintf(w, `<!DOCTYPE html><p>An article. <a href="/">Home</a><script>var id = 1%s, title = "Story %[1]s"</script>%s<script src="/common.js"></script>`, r.URL.Path[6:], fmt.Sprintf(c.markup, value))
 				}
-			})
+			}, samplingAtOnce)
 			done := web.Finished(t, localtest.Hasty("http://a.test/"))
-			if got := web.take("GET a.test/extra"); !slices.Equal(got, []string{fmt.Sprint("GET a.test/extra/news/", odd)}) || len(done.Warnings) > 0 || done.Skips[crawl.SkipLookAlike] < pages/2 {
+			warnsOnlyOfSampling := len(done.Warnings) == 1 && done.Warnings[0].Code == crawl.WarnSampled && done.Warnings[0].Count == done.Skips[crawl.SkipLookAlike]
+			if got := web.take("GET a.test/extra"); !slices.Equal(got, []string{fmt.Sprint("GET a.test/extra/news/", odd)}) || !warnsOnlyOfSampling || done.Skips[crawl.SkipLookAlike] < pages/2 {
 				t.Errorf("it fetched %q, left out %v, and warned of %+v", got, done.Skips, done.Warnings)
 			}
 		})

@@ -10,6 +10,8 @@ import (
 	"time"
 	"unicode"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/leftout"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
@@ -181,19 +183,30 @@ func (r *report) addLinks(inCollection int64) {
 	r.Links, r.TooDeep, r.LeftOut = r.fresh.Links(), r.tooDeep.Links(), r.left
 }
 
-// addRoutes takes those of the page's own document.
+// addRoutes takes those of the page's own document, and those of others to which it links.
 func (r *report) addRoutes() {
 	r.bytes = 0
 	for _, url := range r.result.Routes {
 		// To a reader a route is a link, so depth, exclusions and a scope of one page apply to it.
 		document, route := crawl.SplitRoute(url)
-		if document != r.task.from.URL {
-			continue
-		}
-		if _, skip := r.judge(url, crawl.HopLink); skip != "" {
+		isOwn := document == r.task.from.URL
+		switch link, skip := r.judge(url, crawl.HopLink); {
+		case isOwn && skip != "":
 			r.Skips[string(skip)]++
-		} else {
+		case isOwn:
 			r.Routes, r.bytes = append(r.Routes, route), r.bytes+len(route)
+		case skip == "" && !link.IsLinkedFile() && strings.Trim(route, "#!/") != "" && r.task.scope.IsOwnPage(r.task.from):
+			r.LinkedRoutes, r.bytes = append(r.LinkedRoutes, url), r.bytes+len(url)
 		}
 	}
+}
+
+// digestOfLoads is wire.RenderReply.Loaded.
+func (j *task) digestOfLoads(needed []string) (digest uint64) {
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(needed))) {
+		if !j.known[browser.Link{URL: name, Hop: crawl.HopEmbed}] {
+			digest += xxh3.HashString(name)
+		}
+	}
+	return digest
 }

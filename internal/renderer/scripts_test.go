@@ -22,6 +22,7 @@ import (
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/sys/long"
+	"github.com/harborlight/fairshare/internal/worker"
 )
 
 // A scriptedWeb is a cluster with a renderer, and sites that note each request as its method, URL and body.
@@ -31,12 +32,14 @@ type scriptedWeb struct {
 	requests []string
 }
 
-func newScriptedWeb(t *testing.T, answer http.HandlerFunc) *scriptedWeb {
-	return newScriptedWebAt(t, "*.test", answer)
+func newScriptedWeb(t *testing.T, answer http.HandlerFunc, changes ...func(*worker.Config)) *scriptedWeb {
+	return newScriptedWebAt(t, "*.test", answer, changes...)
 }
 
+func samplingAtOnce(c *worker.Config) { c.SamplesAtOnce = true }
+
 // newScriptedWebAt answers for the hosts that match a pattern of --connect-to.
-func newScriptedWebAt(t *testing.T, hosts string, answer http.HandlerFunc) *scriptedWeb {
+func newScriptedWebAt(t *testing.T, hosts string, answer http.HandlerFunc, changes ...func(*worker.Config)) *scriptedWeb {
 	long.AndWithRace(t)
 	t.Parallel()
 	web := new(scriptedWeb)
@@ -49,7 +52,7 @@ func newScriptedWebAt(t *testing.T, hosts string, answer http.HandlerFunc) *scri
 		answer(w, r)
 	}))
 	t.Cleanup(sites.Close)
-	web.Cluster = localtest.StartRendering(t, hosts+"="+sites.Listener.Addr().String())
+	web.Cluster = localtest.StartRendering(t, hosts+"="+sites.Listener.Addr().String(), changes...)
 	return web
 }
 

@@ -101,11 +101,21 @@ func (j *task) render(ctx context.Context, terms *partition.Terms) error {
 		return err
 	}
 	document, err := j.archive.record(ctx, name)
-	if errors.Is(err, browser.ErrMissing) { // It was committed before the job was sent, so it lies in a gap.
+	if errors.Is(err, browser.ErrMissing) && j.page.Linked {
+		j.Unsaved = true
+		return nil
+	} else if errors.Is(err, browser.ErrRefused) && j.page.Linked { // The document has its own warning.
+		return nil
+	} else if errors.Is(err, browser.ErrMissing) { // It was committed before the job was sent, so it lies in a gap.
 		j.Incomplete = true
 		return nil
 	} else if err != nil {
 		return err
+	}
+	if j.page.Linked {
+		if isPage, err := j.followLinked(document); !isPage {
+			return err
+		}
 	}
 	embeds, err := j.search(document, terms.Session)
 	if err != nil {
@@ -193,6 +203,7 @@ func (j *task) finish(ctx context.Context, result browser.Result, isLast bool) e
 	if !j.Incomplete { // Otherwise the crawl may not have been told all that the lessons stand for.
 		j.Lessons, j.Prefetches = result.Lessons, result.Prefetches
 	}
+	j.Loaded = j.digestOfLoads(result.Needed)
 	j.Sought, j.Walled = result.Sought, result.Walled && result.Consent == nil
 	j.Withheld = result.Unclicked || slices.ContainsFunc(result.Withheld, func(url string) bool { return j.inScope(url, crawl.HopEmbed) })
 	if j.Incomplete = j.Incomplete || spoiled; isLast && len(missing) > 0 {

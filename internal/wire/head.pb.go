@@ -2708,7 +2708,7 @@ type Renders struct {
 	Spilled        []*SpilledPages        `protobuf:"bytes,5,rep,name=spilled,proto3" json:"spilled,omitempty"`                                     // they join the end of those that lie in the store
 	Loaded         int32                  `protobuf:"varint,6,opt,name=loaded,proto3" json:"loaded,omitempty"`                                      // so many have left the front of those
 	SpilledExample string                 `protobuf:"bytes,7,opt,name=spilled_example,json=spilledExample,proto3" json:"spilled_example,omitempty"` // the URL of one such page
-	Classes        []*RenderClass         `protobuf:"bytes,165,rep,name=classes,proto3" json:"classes,omitempty"`                                   // each replaces what its key had
+	Run            int64                  `protobuf:"varint,166,opt,name=run,proto3" json:"run,omitempty"`                                          // how many pages have been rendered, up to rendering.SampleAfter
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2792,88 +2792,11 @@ func (x *Renders) GetSpilledExample() string {
 	return ""
 }
 
-func (x *Renders) GetClasses() []*RenderClass {
+func (x *Renders) GetRun() int64 {
 	if x != nil {
-		return x.Classes
-	}
-	return nil
-}
-
-// RenderClass is the pages of one section of a site whose scripts are alike: see rendering/passedover.go.
-type RenderClass struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
-	PassedOver    int64                  `protobuf:"varint,2,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`                                                  // since a page last found something. If zero, the class is no longer kept
-	Example       string                 `protobuf:"bytes,3,opt,name=example,proto3" json:"example,omitempty"`                                                                           // the URL of one such page
-	Sought        map[uint32]int32       `protobuf:"bytes,4,rep,name=sought,proto3" json:"sought,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by each name that its scripts look for: the pages in a row that have it and found nothing
-	Values        map[uint32]int32       `protobuf:"bytes,5,rep,name=values,proto3" json:"values,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // likewise, by a data attribute's name (the upper 16 bits) and value
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RenderClass) Reset() {
-	*x = RenderClass{}
-	mi := &file_head_proto_msgTypes[29]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RenderClass) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RenderClass) ProtoMessage() {}
-
-func (x *RenderClass) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[29]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RenderClass.ProtoReflect.Descriptor instead.
-func (*RenderClass) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{29}
-}
-
-func (x *RenderClass) GetKey() uint64 {
-	if x != nil {
-		return x.Key
+		return x.Run
 	}
 	return 0
-}
-
-func (x *RenderClass) GetPassedOver() int64 {
-	if x != nil {
-		return x.PassedOver
-	}
-	return 0
-}
-
-func (x *RenderClass) GetExample() string {
-	if x != nil {
-		return x.Example
-	}
-	return ""
-}
-
-func (x *RenderClass) GetSought() map[uint32]int32 {
-	if x != nil {
-		return x.Sought
-	}
-	return nil
-}
-
-func (x *RenderClass) GetValues() map[uint32]int32 {
-	if x != nil {
-		return x.Values
-	}
-	return nil
 }
 
 // SpilledPages await renders, and lie in the store as a Renders that has only pages.
@@ -2887,7 +2810,7 @@ type SpilledPages struct {
 
 func (x *SpilledPages) Reset() {
 	*x = SpilledPages{}
-	mi := &file_head_proto_msgTypes[30]
+	mi := &file_head_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2899,7 +2822,7 @@ func (x *SpilledPages) String() string {
 func (*SpilledPages) ProtoMessage() {}
 
 func (x *SpilledPages) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[30]
+	mi := &file_head_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2912,7 +2835,7 @@ func (x *SpilledPages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpilledPages.ProtoReflect.Descriptor instead.
 func (*SpilledPages) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{30}
+	return file_head_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SpilledPages) GetRef() *Ref {
@@ -2943,6 +2866,7 @@ type RenderPage struct {
 	Found         bool     `protobuf:"varint,8,opt,name=found,proto3" json:"found,omitempty"`                                  // its loads have led to a new URL
 	Uncaptured    bool     `protobuf:"varint,10,opt,name=uncaptured,proto3" json:"uncaptured,omitempty"`                       // it makes requests that no crawl can
 	AsksConsent   bool     `protobuf:"varint,195,opt,name=asks_consent,json=asksConsent,proto3" json:"asks_consent,omitempty"` // as in Result
+	Linked        bool     `protobuf:"varint,196,opt,name=linked,proto3" json:"linked,omitempty"`                              // it is a route to which another document links, so its own may be unsaved, or no page
 	Missed        []string `protobuf:"bytes,9,rep,name=missed,proto3" json:"missed,omitempty"`                                 // some of the URLs that it waits for
 	Earlier       []string `protobuf:"bytes,11,rep,name=earlier,proto3" json:"earlier,omitempty"`                              // browser.Result.Earlier
 	Names         []byte   `protobuf:"bytes,12,opt,name=names,proto3" json:"names,omitempty"`                                  // as in Result, or those of them that matter
@@ -2960,7 +2884,7 @@ type RenderPage struct {
 
 func (x *RenderPage) Reset() {
 	*x = RenderPage{}
-	mi := &file_head_proto_msgTypes[31]
+	mi := &file_head_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2972,7 +2896,7 @@ func (x *RenderPage) String() string {
 func (*RenderPage) ProtoMessage() {}
 
 func (x *RenderPage) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[31]
+	mi := &file_head_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2985,7 +2909,7 @@ func (x *RenderPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenderPage.ProtoReflect.Descriptor instead.
 func (*RenderPage) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{31}
+	return file_head_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RenderPage) GetUrl() string {
@@ -3054,6 +2978,13 @@ func (x *RenderPage) GetUncaptured() bool {
 func (x *RenderPage) GetAsksConsent() bool {
 	if x != nil {
 		return x.AsksConsent
+	}
+	return false
+}
+
+func (x *RenderPage) GetLinked() bool {
+	if x != nil {
+		return x.Linked
 	}
 	return false
 }
@@ -3149,7 +3080,7 @@ type Redirects struct {
 
 func (x *Redirects) Reset() {
 	*x = Redirects{}
-	mi := &file_head_proto_msgTypes[32]
+	mi := &file_head_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3161,7 +3092,7 @@ func (x *Redirects) String() string {
 func (*Redirects) ProtoMessage() {}
 
 func (x *Redirects) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[32]
+	mi := &file_head_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3174,7 +3105,7 @@ func (x *Redirects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirects.ProtoReflect.Descriptor instead.
 func (*Redirects) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{32}
+	return file_head_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Redirects) GetAwaited() []uint64 {
@@ -3225,7 +3156,7 @@ type SiteCookies struct {
 
 func (x *SiteCookies) Reset() {
 	*x = SiteCookies{}
-	mi := &file_head_proto_msgTypes[33]
+	mi := &file_head_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3237,7 +3168,7 @@ func (x *SiteCookies) String() string {
 func (*SiteCookies) ProtoMessage() {}
 
 func (x *SiteCookies) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[33]
+	mi := &file_head_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3250,7 +3181,7 @@ func (x *SiteCookies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteCookies.ProtoReflect.Descriptor instead.
 func (*SiteCookies) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{33}
+	return file_head_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SiteCookies) GetSite() string {
@@ -3299,7 +3230,7 @@ type Cookie struct {
 
 func (x *Cookie) Reset() {
 	*x = Cookie{}
-	mi := &file_head_proto_msgTypes[34]
+	mi := &file_head_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3311,7 +3242,7 @@ func (x *Cookie) String() string {
 func (*Cookie) ProtoMessage() {}
 
 func (x *Cookie) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[34]
+	mi := &file_head_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3324,7 +3255,7 @@ func (x *Cookie) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cookie.ProtoReflect.Descriptor instead.
 func (*Cookie) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{34}
+	return file_head_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Cookie) GetName() string {
@@ -3403,7 +3334,7 @@ type HostHistory struct {
 
 func (x *HostHistory) Reset() {
 	*x = HostHistory{}
-	mi := &file_head_proto_msgTypes[35]
+	mi := &file_head_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3415,7 +3346,7 @@ func (x *HostHistory) String() string {
 func (*HostHistory) ProtoMessage() {}
 
 func (x *HostHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[35]
+	mi := &file_head_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3428,7 +3359,7 @@ func (x *HostHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostHistory.ProtoReflect.Descriptor instead.
 func (*HostHistory) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{35}
+	return file_head_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *HostHistory) GetAnswered() []uint64 {
@@ -3472,7 +3403,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_head_proto_msgTypes[36]
+	mi := &file_head_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3484,7 +3415,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[36]
+	mi := &file_head_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3497,7 +3428,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{36}
+	return file_head_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Control) GetUrl() string {
@@ -3547,7 +3478,7 @@ type Tries struct {
 
 func (x *Tries) Reset() {
 	*x = Tries{}
-	mi := &file_head_proto_msgTypes[37]
+	mi := &file_head_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3559,7 +3490,7 @@ func (x *Tries) String() string {
 func (*Tries) ProtoMessage() {}
 
 func (x *Tries) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[37]
+	mi := &file_head_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3572,7 +3503,7 @@ func (x *Tries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tries.ProtoReflect.Descriptor instead.
 func (*Tries) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{37}
+	return file_head_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Tries) GetSpent() int32 {
@@ -3672,7 +3603,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_head_proto_msgTypes[38]
+	mi := &file_head_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3684,7 +3615,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[38]
+	mi := &file_head_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3697,7 +3628,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{38}
+	return file_head_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Trouble) GetFailures() int32 {
@@ -3829,7 +3760,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_head_proto_msgTypes[39]
+	mi := &file_head_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3841,7 +3772,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[39]
+	mi := &file_head_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3854,7 +3785,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{39}
+	return file_head_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Span) GetStart() int64 {
@@ -3905,7 +3836,7 @@ type RobotsRules struct {
 
 func (x *RobotsRules) Reset() {
 	*x = RobotsRules{}
-	mi := &file_head_proto_msgTypes[40]
+	mi := &file_head_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3917,7 +3848,7 @@ func (x *RobotsRules) String() string {
 func (*RobotsRules) ProtoMessage() {}
 
 func (x *RobotsRules) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[40]
+	mi := &file_head_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3930,7 +3861,7 @@ func (x *RobotsRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RobotsRules.ProtoReflect.Descriptor instead.
 func (*RobotsRules) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{40}
+	return file_head_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RobotsRules) GetOrigin() string {
@@ -3988,7 +3919,7 @@ type SealedFile struct {
 
 func (x *SealedFile) Reset() {
 	*x = SealedFile{}
-	mi := &file_head_proto_msgTypes[41]
+	mi := &file_head_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4000,7 +3931,7 @@ func (x *SealedFile) String() string {
 func (*SealedFile) ProtoMessage() {}
 
 func (x *SealedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[41]
+	mi := &file_head_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4013,7 +3944,7 @@ func (x *SealedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedFile.ProtoReflect.Descriptor instead.
 func (*SealedFile) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{41}
+	return file_head_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SealedFile) GetObject() string {
@@ -4140,7 +4071,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_head_proto_msgTypes[42]
+	mi := &file_head_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4152,7 +4083,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[42]
+	mi := &file_head_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4165,7 +4096,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{42}
+	return file_head_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Layout) GetSpans() *Ref {
@@ -4199,7 +4130,7 @@ type Volume struct {
 
 func (x *Volume) Reset() {
 	*x = Volume{}
-	mi := &file_head_proto_msgTypes[43]
+	mi := &file_head_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4211,7 +4142,7 @@ func (x *Volume) String() string {
 func (*Volume) ProtoMessage() {}
 
 func (x *Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[43]
+	mi := &file_head_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4224,7 +4155,7 @@ func (x *Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volume.ProtoReflect.Descriptor instead.
 func (*Volume) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{43}
+	return file_head_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Volume) GetParts() []*SealedFile {
@@ -4245,7 +4176,7 @@ type Digests struct {
 
 func (x *Digests) Reset() {
 	*x = Digests{}
-	mi := &file_head_proto_msgTypes[44]
+	mi := &file_head_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4257,7 +4188,7 @@ func (x *Digests) String() string {
 func (*Digests) ProtoMessage() {}
 
 func (x *Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[44]
+	mi := &file_head_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4270,7 +4201,7 @@ func (x *Digests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digests.ProtoReflect.Descriptor instead.
 func (*Digests) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{44}
+	return file_head_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Digests) GetSha256() []byte {
@@ -4304,7 +4235,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_head_proto_msgTypes[45]
+	mi := &file_head_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4316,7 +4247,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[45]
+	mi := &file_head_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4329,7 +4260,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{45}
+	return file_head_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Manifest) GetCrawl() string {
@@ -4406,7 +4337,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_head_proto_msgTypes[46]
+	mi := &file_head_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4418,7 +4349,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[46]
+	mi := &file_head_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4431,7 +4362,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{46}
+	return file_head_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Reach) GetKind() string {
@@ -4508,7 +4439,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_head_proto_msgTypes[47]
+	mi := &file_head_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4520,7 +4451,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[47]
+	mi := &file_head_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4533,7 +4464,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{47}
+	return file_head_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Owner) GetTenant() string {
@@ -4565,7 +4496,7 @@ type Shelf struct {
 
 func (x *Shelf) Reset() {
 	*x = Shelf{}
-	mi := &file_head_proto_msgTypes[48]
+	mi := &file_head_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4577,7 +4508,7 @@ func (x *Shelf) String() string {
 func (*Shelf) ProtoMessage() {}
 
 func (x *Shelf) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[48]
+	mi := &file_head_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4590,7 +4521,7 @@ func (x *Shelf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shelf.ProtoReflect.Descriptor instead.
 func (*Shelf) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{48}
+	return file_head_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Shelf) GetRef() *Ref {
@@ -4640,7 +4571,7 @@ type BacklogNotes struct {
 
 func (x *BacklogNotes) Reset() {
 	*x = BacklogNotes{}
-	mi := &file_head_proto_msgTypes[49]
+	mi := &file_head_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4652,7 +4583,7 @@ func (x *BacklogNotes) String() string {
 func (*BacklogNotes) ProtoMessage() {}
 
 func (x *BacklogNotes) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[49]
+	mi := &file_head_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4665,7 +4596,7 @@ func (x *BacklogNotes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BacklogNotes.ProtoReflect.Descriptor instead.
 func (*BacklogNotes) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{49}
+	return file_head_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *BacklogNotes) GetDropped() []*HeldPage {
@@ -4963,7 +4894,7 @@ const file_head_proto_rawDesc = "" +
 	"\x05depth\x18\x03 \x01(\rR\x05depth\x12\x12\n" +
 	"\x04seed\x18\x04 \x01(\rR\x04seed\x12\x14\n" +
 	"\x05links\x18\x05 \x01(\fR\x05links\x12\"\n" +
-	"\runtil_unix_ms\x18\x06 \x01(\x03R\vuntilUnixMs\"\xa1\x02\n" +
+	"\runtil_unix_ms\x18\x06 \x01(\x03R\vuntilUnixMs\"\x89\x02\n" +
 	"\aRenders\x12+\n" +
 	"\x05pages\x18\x01 \x03(\v2\x15.fairshare.RenderPageR\x05pages\x12\x12\n" +
 	"\x04done\x18\x02 \x03(\x06R\x04done\x12\x16\n" +
@@ -4971,24 +4902,11 @@ const file_head_proto_rawDesc = "" +
 	"\x06served\x18\x04 \x01(\bR\x06served\x121\n" +
 	"\aspilled\x18\x05 \x03(\v2\x17.fairshare.SpilledPagesR\aspilled\x12\x16\n" +
 	"\x06loaded\x18\x06 \x01(\x05R\x06loaded\x12'\n" +
-	"\x0fspilled_example\x18\a \x01(\tR\x0espilledExample\x121\n" +
-	"\aclasses\x18\xa5\x01 \x03(\v2\x16.fairshare.RenderClassR\aclasses\"\xc8\x02\n" +
-	"\vRenderClass\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1f\n" +
-	"\vpassed_over\x18\x02 \x01(\x03R\n" +
-	"passedOver\x12\x18\n" +
-	"\aexample\x18\x03 \x01(\tR\aexample\x12:\n" +
-	"\x06sought\x18\x04 \x03(\v2\".fairshare.RenderClass.SoughtEntryR\x06sought\x12:\n" +
-	"\x06values\x18\x05 \x03(\v2\".fairshare.RenderClass.ValuesEntryR\x06values\x1a9\n" +
-	"\vSoughtEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\x1a9\n" +
-	"\vValuesEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"F\n" +
+	"\x0fspilled_example\x18\a \x01(\tR\x0espilledExample\x12\x11\n" +
+	"\x03run\x18\xa6\x01 \x01(\x03R\x03runJ\x06\b\xa5\x01\x10\xa6\x01\"F\n" +
 	"\fSpilledPages\x12 \n" +
 	"\x03ref\x18\x01 \x01(\v2\x0e.fairshare.RefR\x03ref\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x05R\x05count\"\x9c\x04\n" +
+	"\x05count\x18\x02 \x01(\x05R\x05count\"\xb5\x04\n" +
 	"\n" +
 	"RenderPage\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
@@ -5003,7 +4921,8 @@ const file_head_proto_rawDesc = "" +
 	"uncaptured\x18\n" +
 	" \x01(\bR\n" +
 	"uncaptured\x12\"\n" +
-	"\fasks_consent\x18\xc3\x01 \x01(\bR\vasksConsent\x12\x16\n" +
+	"\fasks_consent\x18\xc3\x01 \x01(\bR\vasksConsent\x12\x17\n" +
+	"\x06linked\x18\xc4\x01 \x01(\bR\x06linked\x12\x16\n" +
 	"\x06missed\x18\t \x03(\tR\x06missed\x12\x18\n" +
 	"\aearlier\x18\v \x03(\tR\aearlier\x12\x14\n" +
 	"\x05names\x18\f \x01(\fR\x05names\x12\x10\n" +
@@ -5189,7 +5108,7 @@ func file_head_proto_rawDescGZIP() []byte {
 }
 
 var file_head_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_head_proto_goTypes = []any{
 	(HostStanding)(0),    // 0: fairshare.HostStanding
 	(Unsaved)(0),         // 1: fairshare.Unsaved
@@ -5222,39 +5141,36 @@ var file_head_proto_goTypes = []any{
 	(*HeldLinks)(nil),    // 28: fairshare.HeldLinks
 	(*HeldPage)(nil),     // 29: fairshare.HeldPage
 	(*Renders)(nil),      // 30: fairshare.Renders
-	(*RenderClass)(nil),  // 31: fairshare.RenderClass
-	(*SpilledPages)(nil), // 32: fairshare.SpilledPages
-	(*RenderPage)(nil),   // 33: fairshare.RenderPage
-	(*Redirects)(nil),    // 34: fairshare.Redirects
-	(*SiteCookies)(nil),  // 35: fairshare.SiteCookies
-	(*Cookie)(nil),       // 36: fairshare.Cookie
-	(*HostHistory)(nil),  // 37: fairshare.HostHistory
-	(*Control)(nil),      // 38: fairshare.Control
-	(*Tries)(nil),        // 39: fairshare.Tries
-	(*Trouble)(nil),      // 40: fairshare.Trouble
-	(*Span)(nil),         // 41: fairshare.Span
-	(*RobotsRules)(nil),  // 42: fairshare.RobotsRules
-	(*SealedFile)(nil),   // 43: fairshare.SealedFile
-	(*Layout)(nil),       // 44: fairshare.Layout
-	(*Volume)(nil),       // 45: fairshare.Volume
-	(*Digests)(nil),      // 46: fairshare.Digests
-	(*Manifest)(nil),     // 47: fairshare.Manifest
-	(*Reach)(nil),        // 48: fairshare.Reach
-	(*Owner)(nil),        // 49: fairshare.Owner
-	(*Shelf)(nil),        // 50: fairshare.Shelf
-	(*BacklogNotes)(nil), // 51: fairshare.BacklogNotes
-	nil,                  // 52: fairshare.Conclusion.SkipsEntry
-	nil,                  // 53: fairshare.Position.SkipsEntry
-	nil,                  // 54: fairshare.Position.TriesEntry
-	nil,                  // 55: fairshare.Position.ShallowerEntry
-	nil,                  // 56: fairshare.Position.AdoptedBytesEntry
-	nil,                  // 57: fairshare.ImportFile.ChecksumsEntry
-	nil,                  // 58: fairshare.RenderClass.SoughtEntry
-	nil,                  // 59: fairshare.RenderClass.ValuesEntry
-	nil,                  // 60: fairshare.HostHistory.TroublesEntry
-	nil,                  // 61: fairshare.HostHistory.TriesEntry
-	(*PartState)(nil),    // 62: fairshare.PartState
-	(*Batch)(nil),        // 63: fairshare.Batch
+	(*SpilledPages)(nil), // 31: fairshare.SpilledPages
+	(*RenderPage)(nil),   // 32: fairshare.RenderPage
+	(*Redirects)(nil),    // 33: fairshare.Redirects
+	(*SiteCookies)(nil),  // 34: fairshare.SiteCookies
+	(*Cookie)(nil),       // 35: fairshare.Cookie
+	(*HostHistory)(nil),  // 36: fairshare.HostHistory
+	(*Control)(nil),      // 37: fairshare.Control
+	(*Tries)(nil),        // 38: fairshare.Tries
+	(*Trouble)(nil),      // 39: fairshare.Trouble
+	(*Span)(nil),         // 40: fairshare.Span
+	(*RobotsRules)(nil),  // 41: fairshare.RobotsRules
+	(*SealedFile)(nil),   // 42: fairshare.SealedFile
+	(*Layout)(nil),       // 43: fairshare.Layout
+	(*Volume)(nil),       // 44: fairshare.Volume
+	(*Digests)(nil),      // 45: fairshare.Digests
+	(*Manifest)(nil),     // 46: fairshare.Manifest
+	(*Reach)(nil),        // 47: fairshare.Reach
+	(*Owner)(nil),        // 48: fairshare.Owner
+	(*Shelf)(nil),        // 49: fairshare.Shelf
+	(*BacklogNotes)(nil), // 50: fairshare.BacklogNotes
+	nil,                  // 51: fairshare.Conclusion.SkipsEntry
+	nil,                  // 52: fairshare.Position.SkipsEntry
+	nil,                  // 53: fairshare.Position.TriesEntry
+	nil,                  // 54: fairshare.Position.ShallowerEntry
+	nil,                  // 55: fairshare.Position.AdoptedBytesEntry
+	nil,                  // 56: fairshare.ImportFile.ChecksumsEntry
+	nil,                  // 57: fairshare.HostHistory.TroublesEntry
+	nil,                  // 58: fairshare.HostHistory.TriesEntry
+	(*PartState)(nil),    // 59: fairshare.PartState
+	(*Batch)(nil),        // 60: fairshare.Batch
 }
 var file_head_proto_depIdxs = []int32{
 	11, // 0: fairshare.Head.position:type_name -> fairshare.Position
@@ -5266,84 +5182,81 @@ var file_head_proto_depIdxs = []int32{
 	4,  // 6: fairshare.Head.periods:type_name -> fairshare.Period
 	3,  // 7: fairshare.Head.witnessed:type_name -> fairshare.Head
 	5,  // 8: fairshare.Period.before:type_name -> fairshare.Work
-	52, // 9: fairshare.Conclusion.skips:type_name -> fairshare.Conclusion.SkipsEntry
+	51, // 9: fairshare.Conclusion.skips:type_name -> fairshare.Conclusion.SkipsEntry
 	23, // 10: fairshare.Conclusion.warnings:type_name -> fairshare.Warning
-	53, // 11: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
+	52, // 11: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
 	2,  // 12: fairshare.Position.log:type_name -> fairshare.Ref
 	19, // 13: fairshare.Position.added:type_name -> fairshare.Added
-	54, // 14: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
+	53, // 14: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
 	23, // 15: fairshare.Position.warnings:type_name -> fairshare.Warning
 	18, // 16: fairshare.Position.last_request:type_name -> fairshare.LastRequest
 	20, // 17: fairshare.Position.outside:type_name -> fairshare.OutsideHost
 	21, // 18: fairshare.Position.left_out:type_name -> fairshare.LeftOut
 	17, // 19: fairshare.Position.needs:type_name -> fairshare.Need
 	1,  // 20: fairshare.Position.unsaved:type_name -> fairshare.Unsaved
-	55, // 21: fairshare.Position.shallower:type_name -> fairshare.Position.ShallowerEntry
+	54, // 21: fairshare.Position.shallower:type_name -> fairshare.Position.ShallowerEntry
 	23, // 22: fairshare.Position.unfinished:type_name -> fairshare.Warning
-	56, // 23: fairshare.Position.adopted_bytes:type_name -> fairshare.Position.AdoptedBytesEntry
+	55, // 23: fairshare.Position.adopted_bytes:type_name -> fairshare.Position.AdoptedBytesEntry
 	12, // 24: fairshare.Position.import:type_name -> fairshare.Import
 	2,  // 25: fairshare.Import.list:type_name -> fairshare.Ref
 	14, // 26: fairshare.Import.open:type_name -> fairshare.ImportFile
 	2,  // 27: fairshare.ImportList.pages:type_name -> fairshare.Ref
 	14, // 28: fairshare.ImportList.files:type_name -> fairshare.ImportFile
-	57, // 29: fairshare.ImportFile.checksums:type_name -> fairshare.ImportFile.ChecksumsEntry
+	56, // 29: fairshare.ImportFile.checksums:type_name -> fairshare.ImportFile.ChecksumsEntry
 	2,  // 30: fairshare.ImportFile.pieces:type_name -> fairshare.Ref
 	16, // 31: fairshare.ImportFile.cursor:type_name -> fairshare.ImportCursor
 	15, // 32: fairshare.ImportFile.passed:type_name -> fairshare.ImportRange
 	16, // 33: fairshare.ImportRange.after:type_name -> fairshare.ImportCursor
 	16, // 34: fairshare.ImportRange.through:type_name -> fairshare.ImportCursor
 	25, // 35: fairshare.Log.entries:type_name -> fairshare.LogEntry
-	50, // 36: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
-	41, // 37: fairshare.LogEntry.spans:type_name -> fairshare.Span
-	42, // 38: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
-	41, // 39: fairshare.LogEntry.moved:type_name -> fairshare.Span
-	41, // 40: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
-	50, // 41: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
-	37, // 42: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
-	35, // 43: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
-	34, // 44: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
+	49, // 36: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
+	40, // 37: fairshare.LogEntry.spans:type_name -> fairshare.Span
+	41, // 38: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
+	40, // 39: fairshare.LogEntry.moved:type_name -> fairshare.Span
+	40, // 40: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
+	49, // 41: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
+	36, // 42: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
+	34, // 43: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
+	33, // 44: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
 	30, // 45: fairshare.LogEntry.renders:type_name -> fairshare.Renders
 	28, // 46: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
-	51, // 47: fairshare.LogEntry.backlog_notes:type_name -> fairshare.BacklogNotes
+	50, // 47: fairshare.LogEntry.backlog_notes:type_name -> fairshare.BacklogNotes
 	27, // 48: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
-	62, // 49: fairshare.LogEntry.part:type_name -> fairshare.PartState
-	63, // 50: fairshare.LogEntry.outbox:type_name -> fairshare.Batch
+	59, // 49: fairshare.LogEntry.part:type_name -> fairshare.PartState
+	60, // 50: fairshare.LogEntry.outbox:type_name -> fairshare.Batch
 	26, // 51: fairshare.LogEntry.adopted:type_name -> fairshare.AdoptedPart
 	11, // 52: fairshare.AdoptedPart.position:type_name -> fairshare.Position
-	62, // 53: fairshare.AdoptedPart.state:type_name -> fairshare.PartState
+	59, // 53: fairshare.AdoptedPart.state:type_name -> fairshare.PartState
 	29, // 54: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
-	33, // 55: fairshare.Renders.pages:type_name -> fairshare.RenderPage
-	32, // 56: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
-	31, // 57: fairshare.Renders.classes:type_name -> fairshare.RenderClass
-	58, // 58: fairshare.RenderClass.sought:type_name -> fairshare.RenderClass.SoughtEntry
-	59, // 59: fairshare.RenderClass.values:type_name -> fairshare.RenderClass.ValuesEntry
-	2,  // 60: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
-	36, // 61: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
-	60, // 62: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
-	61, // 63: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
-	38, // 64: fairshare.HostHistory.controls:type_name -> fairshare.Control
-	0,  // 65: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
-	2,  // 66: fairshare.Span.ref:type_name -> fairshare.Ref
-	2,  // 67: fairshare.Span.entries:type_name -> fairshare.Ref
-	2,  // 68: fairshare.SealedFile.index:type_name -> fairshare.Ref
-	46, // 69: fairshare.SealedFile.digests:type_name -> fairshare.Digests
-	2,  // 70: fairshare.SealedFile.parts:type_name -> fairshare.Ref
-	44, // 71: fairshare.SealedFile.layout:type_name -> fairshare.Layout
-	2,  // 72: fairshare.Layout.spans:type_name -> fairshare.Ref
-	43, // 73: fairshare.Volume.parts:type_name -> fairshare.SealedFile
-	3,  // 74: fairshare.Manifest.head:type_name -> fairshare.Head
-	43, // 75: fairshare.Manifest.files:type_name -> fairshare.SealedFile
-	48, // 76: fairshare.Manifest.reach:type_name -> fairshare.Reach
-	2,  // 77: fairshare.Shelf.ref:type_name -> fairshare.Ref
-	29, // 78: fairshare.BacklogNotes.dropped:type_name -> fairshare.HeldPage
-	29, // 79: fairshare.BacklogNotes.skipped:type_name -> fairshare.HeldPage
-	40, // 80: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
-	39, // 81: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
-	82, // [82:82] is the sub-list for method output_type
-	82, // [82:82] is the sub-list for method input_type
-	82, // [82:82] is the sub-list for extension type_name
-	82, // [82:82] is the sub-list for extension extendee
-	0,  // [0:82] is the sub-list for field type_name
+	32, // 55: fairshare.Renders.pages:type_name -> fairshare.RenderPage
+	31, // 56: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
+	2,  // 57: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
+	35, // 58: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
+	57, // 59: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
+	58, // 60: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
+	37, // 61: fairshare.HostHistory.controls:type_name -> fairshare.Control
+	0,  // 62: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
+	2,  // 63: fairshare.Span.ref:type_name -> fairshare.Ref
+	2,  // 64: fairshare.Span.entries:type_name -> fairshare.Ref
+	2,  // 65: fairshare.SealedFile.index:type_name -> fairshare.Ref
+	45, // 66: fairshare.SealedFile.digests:type_name -> fairshare.Digests
+	2,  // 67: fairshare.SealedFile.parts:type_name -> fairshare.Ref
+	43, // 68: fairshare.SealedFile.layout:type_name -> fairshare.Layout
+	2,  // 69: fairshare.Layout.spans:type_name -> fairshare.Ref
+	42, // 70: fairshare.Volume.parts:type_name -> fairshare.SealedFile
+	3,  // 71: fairshare.Manifest.head:type_name -> fairshare.Head
+	42, // 72: fairshare.Manifest.files:type_name -> fairshare.SealedFile
+	47, // 73: fairshare.Manifest.reach:type_name -> fairshare.Reach
+	2,  // 74: fairshare.Shelf.ref:type_name -> fairshare.Ref
+	29, // 75: fairshare.BacklogNotes.dropped:type_name -> fairshare.HeldPage
+	29, // 76: fairshare.BacklogNotes.skipped:type_name -> fairshare.HeldPage
+	39, // 77: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
+	38, // 78: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
+	79, // [79:79] is the sub-list for method output_type
+	79, // [79:79] is the sub-list for method input_type
+	79, // [79:79] is the sub-list for extension type_name
+	79, // [79:79] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_head_proto_init() }
@@ -5358,7 +5271,7 @@ func file_head_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_head_proto_rawDesc), len(file_head_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   60,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

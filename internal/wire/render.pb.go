@@ -414,6 +414,9 @@ type RenderReply struct {
 	Skips         map[string]int64       `protobuf:"bytes,10,rep,name=skips,proto3" json:"skips,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // of the others that only a browser finds
 	TooDeep       []byte                 `protobuf:"bytes,11,opt,name=too_deep,json=tooDeep,proto3" json:"too_deep,omitempty"`                                                         // as in Result
 	Routes        []string               `protobuf:"bytes,4,rep,name=routes,proto3" json:"routes,omitempty"`                                                                           // of the page's own document, such as #/a
+	LinkedRoutes  []string               `protobuf:"bytes,400,rep,name=linked_routes,json=linkedRoutes,proto3" json:"linked_routes,omitempty"`                                         // as Result.routes
+	Unsaved       bool                   `protobuf:"varint,401,opt,name=unsaved,proto3" json:"unsaved,omitempty"`                                                                      // the page is a linked route, and the archive lacks its document
+	Loaded        uint64                 `protobuf:"fixed64,402,opt,name=loaded,proto3" json:"loaded,omitempty"`                                                                       // a digest of the URLs that its scripts have asked for and its source does not name, or zero
 	Incomplete    bool                   `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`                                                                  // its scripts could not be run to their end
 	Withheld      bool                   `protobuf:"varint,12,opt,name=withheld,proto3" json:"withheld,omitempty"`                                                                     // its controls asked for something that is not to be fetched
 	Walled        bool                   `protobuf:"varint,13,opt,name=walled,proto3" json:"walled,omitempty"`                                                                         // it is a notice in place of a page, which the crawl cannot pass
@@ -509,6 +512,27 @@ func (x *RenderReply) GetRoutes() []string {
 		return x.Routes
 	}
 	return nil
+}
+
+func (x *RenderReply) GetLinkedRoutes() []string {
+	if x != nil {
+		return x.LinkedRoutes
+	}
+	return nil
+}
+
+func (x *RenderReply) GetUnsaved() bool {
+	if x != nil {
+		return x.Unsaved
+	}
+	return false
+}
+
+func (x *RenderReply) GetLoaded() uint64 {
+	if x != nil {
+		return x.Loaded
+	}
+	return 0
 }
 
 func (x *RenderReply) GetIncomplete() bool {
@@ -649,7 +673,7 @@ const file_render_proto_rawDesc = "" +
 	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x12\x18\n" +
 	"\asources\x18\x05 \x01(\tR\asources\x12\x14\n" +
 	"\x05links\x18\a \x01(\tR\x05links\x12\x1a\n" +
-	"\bno_lines\x18\xae\x03 \x01(\bR\anoLinesJ\x04\b\x06\x10\a\"\xdb\a\n" +
+	"\bno_lines\x18\xae\x03 \x01(\bR\anoLinesJ\x04\b\x06\x10\a\"\xb5\b\n" +
 	"\vRenderReply\x12)\n" +
 	"\x04page\x18\x01 \x01(\v2\x15.fairshare.RenderPageR\x04page\x12\x18\n" +
 	"\amissing\x18\x02 \x01(\x05R\amissing\x12\x17\n" +
@@ -658,7 +682,10 @@ const file_render_proto_rawDesc = "" +
 	"\x05skips\x18\n" +
 	" \x03(\v2!.fairshare.RenderReply.SkipsEntryR\x05skips\x12\x19\n" +
 	"\btoo_deep\x18\v \x01(\fR\atooDeep\x12\x16\n" +
-	"\x06routes\x18\x04 \x03(\tR\x06routes\x12\x1e\n" +
+	"\x06routes\x18\x04 \x03(\tR\x06routes\x12$\n" +
+	"\rlinked_routes\x18\x90\x03 \x03(\tR\flinkedRoutes\x12\x19\n" +
+	"\aunsaved\x18\x91\x03 \x01(\bR\aunsaved\x12\x17\n" +
+	"\x06loaded\x18\x92\x03 \x01(\x06R\x06loaded\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x05 \x01(\bR\n" +
 	"incomplete\x12\x1a\n" +

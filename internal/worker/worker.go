@@ -68,6 +68,7 @@ type Config struct {
 	AllowNets         []netip.Prefix
 	ConnectTo         []string
 	AdServers         adservers.List
+	SamplesAtOnce     bool // as in partition.Config
 	Resolver, Proxy   string
 	ProxyGetsNames    bool
 	CommitInterval    time.Duration // zero means DefaultCommitInterval
@@ -307,7 +308,7 @@ func (w *Worker) newSession(ctx context.Context) *session.Session {
 
 func (w *Worker) newCrawls(serving context.Context, s *session.Session, shipper *ship.Shipper, repacker *ship.Repacker, r *reports) *hold.Crawls {
 	cfg := hold.Config{
-		Session: s, Shipper: shipper, Repacker: repacker, ExtentBytes: w.cfg.ExtentBytes, AdServers: w.cfg.AdServers,
+		Session: s, Shipper: shipper, Repacker: repacker, ExtentBytes: w.cfg.ExtentBytes, AdServers: w.cfg.AdServers, SamplesAtOnce: w.cfg.SamplesAtOnce,
 		Resources: w.resources, Health: w.health, Network: w.network, Frontiers: w.frontiers, Copies: &w.lender.copies,
 		Grants: &w.grants, ReportNow: r.due.Raise, Started: r.noteStart, Holder: w.coordinators.Holder,
 		Import: func(wanted context.Context, a *wire.Assignment) {

@@ -17,6 +17,8 @@ type openPage struct {
 	since time.Time // its latest step, or its opening
 	aside bool      // see stepAside
 
+	documentCame bool // since it was opened. See linked.go
+
 	// Asking again is of no use before the crawl has settled so many URLs, and this time has come.
 	expected    int64
 	notBefore   time.Time
@@ -164,6 +166,12 @@ func (q *Queue) Rendered(now time.Time, job *wire.RenderJob, reply *wire.RenderR
 	}
 	q.stalled = time.Time{}
 	delete(q.tried, digest(o.Url))
+	if reply.Unsaved {
+		q.open = slices.Delete(q.open, i, i+1)
+		q.stepAside(o)
+		q.park(o)
+		return nil
+	}
 	page := proto.CloneOf(reply.Page)
 	foundBefore := q.found
 	learn(&q.lessons, reply)
@@ -203,7 +211,7 @@ func (q *Queue) Rendered(now time.Time, job *wire.RenderJob, reply *wire.RenderR
 	q.open, q.finished = slices.Delete(q.open, i, i+1), q.finished+1
 	q.stepAside(o)
 	q.noteSought(page, reply.Sought)
-	q.judge(page)
+	q.judge(page, reply.Loaded)
 	if reply.Skips[string(crawl.SkipAds)] > 0 && q.crawl.Spec().Ads == crawl.AdsSample {
 		q.classOf(page).advertises = true
 	}
@@ -217,5 +225,8 @@ func (q *Queue) addFinds(page *wire.RenderPage, reply *wire.RenderReply) {
 	q.found, page.Found = q.found+found, page.Found || found > 0
 	for _, route := range reply.Routes {
 		q.offerRoute(from.Child(from.URL, crawl.HopLink), route, page.Scripts)
+	}
+	for _, url := range reply.LinkedRoutes {
+		q.offerLinked(from, url, page.Scripts)
 	}
 }

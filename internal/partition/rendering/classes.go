@@ -7,7 +7,8 @@ package rendering
 // looks for. So each name that a class's scripts have looked for is sampled too, among the pages that have it.
 // So is each value of a data attribute that they have read.
 //
-// Only the classes that have passed pages over are committed: see passedover.go. A new holder renders a few pages more.
+// No likeness proves that a page loads nothing. So a crawl samples only once it has run SampleAfter pages, and warns of every page
+// that it passes over. Classes are not committed, so a new holder renders a few pages more.
 
 import (
 	"slices"
@@ -21,9 +22,13 @@ import (
 )
 
 const (
+	// SampleAfter is how many pages a crawl runs before it passes any over. Each part of a divided crawl counts its own.
+	SampleAfter = 500
 	// A class is closed once CloseAfter pages in a row have found nothing. Then one in SampleEvery is still rendered.
 	CloseAfter  = 3
 	SampleEvery = 50
+	// fewLoads is how many different sets of data a class's pages may take turns in loading, and still count as alike.
+	fewLoads = 4
 	// maxValues is how many values of a data attribute are sampled. One that has more is a name, and no choice.
 	maxValues = 16
 
@@ -49,18 +54,13 @@ type class struct {
 
 	advertises bool // Its pages call advertising servers, so a seed among them is rendered for its advertising.
 
-	passedOver int64  // pages, since one last found something
-	example    string // of those
-	changed    bool   // since the last commit
+	loaded [fewLoads]uint64 // the latest different RenderReply.Loaded of its pages
 }
 
 type classes struct {
 	byKey map[uint64]*class
 	turns []*class // those with a queue
 	names int      // in their sought
-
-	exampleBytes int
-	changed      bool // some class has
 }
 
 func (q *Queue) classOf(page *wire.RenderPage) *class {
@@ -71,7 +71,7 @@ func (q *Queue) classOf(page *wire.RenderPage) *class {
 	if q.byKey[key] == nil {
 		if q.byKey == nil {
 			q.byKey = map[uint64]*class{}
-		} else if len(q.byKey) > len(q.turns)+q.bound(maxRemembered) || q.exampleBytes > q.bound(MaxAwaitingBytes) {
+		} else if len(q.byKey) > len(q.turns)+q.bound(maxRemembered) {
 			q.forgetIdleClasses()
 		}
 		q.byKey[key] = &class{}
@@ -82,7 +82,6 @@ func (q *Queue) classOf(page *wire.RenderPage) *class {
 func (cs *classes) forgetIdleClasses() {
 	for key, c := range cs.byKey {
 		if c.open+len(c.queue) == 0 {
-			cs.exampleBytes -= len(c.example)
 			delete(cs.byKey, key)
 		}
 	}
@@ -120,7 +119,10 @@ func (q *Queue) enqueueFirst(page *wire.RenderPage) {
 // unless it has a query: most of those only name a heading of another route.
 func (q *Queue) certain(page *wire.RenderPage) bool {
 	_, route := crawl.SplitRoute(page.Url)
-	return q.crawl.Spec().Render == crawl.RenderAll || page.Blank || page.AsksConsent || page.Scripts == 0 || crawl.NamesWayBack(page.Url, TurnedAway(page)) || route != "" && !strings.Contains(route, "?")
+	if q.crawl.Spec().Render == crawl.RenderAll || q.run < q.crawl.SampleAfter() {
+		return true
+	}
+	return page.Blank || page.AsksConsent || page.Scripts == 0 || crawl.NamesWayBack(page.Url, TurnedAway(page)) || route != "" && !strings.Contains(route, "?")
 }
 
 func (q *Queue) wanted(page *wire.RenderPage) bool {
@@ -216,7 +218,7 @@ func (q *Queue) sample(c *class, page *wire.RenderPage) bool {
 		c.fruitless = CloseAfter - 1
 		return true
 	}
-	q.passOver(c, page)
+	q.crawl.PassOver(Address(page))
 	return false
 }
 
@@ -251,12 +253,26 @@ func (q *Queue) stepAside(o *openPage) {
 	}
 }
 
+// isOwnLoad reports whether a page's scripts have loaded other data than those of the class's latest pages.
+// The crawl may have had that data already, since a front page often shows the first items of a catalogue.
+func (c *class) isOwnLoad(loaded uint64) bool {
+	if loaded == 0 || slices.Contains(c.loaded[:], loaded) {
+		return false
+	}
+	copy(c.loaded[1:], c.loaded[:])
+	c.loaded[0] = loaded
+	return c.loaded[1] != 0
+}
+
 // judge counts a page that has had its last load.
-func (q *Queue) judge(page *wire.RenderPage) {
+func (q *Queue) judge(page *wire.RenderPage, loaded uint64) {
 	c := q.classOf(page)
+	if c.isOwnLoad(loaded) {
+		page.Found = true
+	}
+	q.run++
 	c.spare, c.fruitless = c.spare+1, c.fruitless+1
 	if page.Found {
-		q.warnOfPassedOver(c, page)
 		c.fruitless = 0
 	} else if !q.certain(page) {
 		c.spare = 0

@@ -5,9 +5,6 @@ package rendering
 
 import "github.com/harborlight/fairshare/internal/crawl"
 
-// fewValues is how many values a name may have, for a new one to explain why a page has found something.
-const fewValues = 4
-
 // A givenValues has what the rendered pages of a class have given their scripts, by name and by value.
 // A value is true once a page that gave it has found nothing.
 type givenValues map[uint16]map[uint16]bool
@@ -21,16 +18,6 @@ func (g givenValues) isOpen(name, value uint16) bool {
 func (g givenValues) wants(names crawl.Names) bool {
 	for name, value := range names.Given() {
 		if g.isOpen(name, value) {
-			return true
-		}
-	}
-	return false
-}
-
-// explains reports whether a page differs from the class's other pages in a way that may be why it has found something.
-func (g givenValues) explains(names crawl.Names) bool {
-	for name, value := range names.Given() {
-		if n := len(g[name]); n > 0 && n <= fewValues && g.isOpen(name, value) {
 			return true
 		}
 	}

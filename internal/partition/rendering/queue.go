@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	archiveindex "github.com/harborlight/fairshare/internal/archive/index"
@@ -56,8 +57,12 @@ type Crawl interface {
 	// AddFinds takes a reply's links into the frontier, and returns how many of them are new.
 	AddFinds(page *wire.RenderPage, reply *wire.RenderReply) int64
 	Warn(code crawl.WarningCode, count int64, example string)
-	// PassOver counts a page that is not rendered because of its class.
-	PassOver()
+	// SampleAfter returns the constant of that name, but in tests.
+	SampleAfter() int64
+	// PassOver counts a page that is not rendered because of its class, and warns of it.
+	PassOver(url string)
+	// IsInScope reports whether a URL would be one of the crawl's pages if a link led to it.
+	IsInScope(url string) bool
 	// Changed says that the next commit has something to hold, although no URL may have been settled.
 	Changed()
 	// AwaitCommit says that a call waits for the next commit.
@@ -89,8 +94,9 @@ type Queue struct {
 	stored
 	spill spill
 	classes
-	open    []*openPage
-	putOff  []*wire.RenderPage // see putoff.go
+	open   []*openPage
+	putOff []*wire.RenderPage // see putoff.go
+	parked
 	lessons lessons.Book
 
 	readableBytes, readableURLs int64 // see Readable
@@ -105,7 +111,7 @@ type Queue struct {
 }
 
 // Len is the number of pages that wait or are open.
-func (q *Queue) Len() int { return len(q.pages) + q.spill.pages - q.heldByLimit() }
+func (q *Queue) Len() int { return len(q.pages) - q.parkedPages + q.spill.pages - q.heldByLimit() }
 
 // Awaits reports whether a page waits in memory, or is open.
 func (q *Queue) Awaits(url string) bool { return q.pages[digest(url)] != nil }
@@ -137,7 +143,7 @@ func (q *Queue) charge() {
 
 // size is the memory that the queue takes. A page or a class takes about twice its overhead.
 func (q *Queue) size() int64 {
-	return int64(q.bytes + q.missed + q.exampleBytes + q.lessons.Bytes() + pageOverhead*(len(q.pages)+len(q.spill.parts)+len(q.tried)/4+2*len(q.byKey)+len(q.routes)/4+q.names/8))
+	return int64(q.bytes + q.parkedBytes + q.missed + q.lessons.Bytes() + pageOverhead*(len(q.pages)+len(q.spill.parts)+len(q.tried)/4+2*len(q.byKey)+len(q.routes)/4+q.names/8))
 }
 
 // renderers returns those that are live, and whether the crawl should count on having one.
@@ -152,12 +158,16 @@ func (q *Queue) renderers() (live []string, expected bool) {
 
 // Offer makes a page that is being saved await a render, if it should have one. So do these routes of it.
 func (q *Queue) Offer(e crawl.Entry, result *wire.Result, routes []string) {
+	q.unpark(e.URL)
+	for _, url := range result.Routes {
+		q.offerLinked(e, url, result.Scripts)
+	}
 	if mayBeWall(e, result) {
 		page := pageOf(e, result)
 		page.Scripts = max(page.Scripts, 1)
 		q.offer(page, q.enqueue)
 	}
-	if !q.isShown(result) || e.IsEmbed() || result.Scripts == 0 && !q.mendsPages(e, result) {
+	if !q.isShown(result) || q.isPart(e) || result.Scripts == 0 && !q.mendsPages(e, result) {
 		return
 	}
 	if !mayBeWall(e, result) {
@@ -166,6 +176,12 @@ func (q *Queue) Offer(e crawl.Entry, result *wire.Result, routes []string) {
 	for _, route := range routes {
 		q.offerRoute(e, route, result.Scripts)
 	}
+}
+
+// isPart reports whether a URL is only ever seen within another page. A link that redirects through another host,
+// as to a resolver of DOIs, counts as an embed from there on. It is a page all the same if it comes back into the scope.
+func (q *Queue) isPart(e crawl.Entry) bool {
+	return e.IsEmbed() && (e.Details.Get(crawl.Chain) == "" || !strings.HasSuffix(e.Path, string(crawl.HopRedirect)) || !q.crawl.IsInScope(e.URL))
 }
 
 // isShown reports whether a response may be content. A host for static files serves an application's inner addresses with 404.
@@ -216,8 +232,15 @@ func (q *Queue) mendsPages(e crawl.Entry, result *wire.Result) bool {
 	return expected
 }
 
+func routeOf(e crawl.Entry, route string, scripts uint64) *wire.RenderPage {
+	return &wire.RenderPage{Url: e.URL + archiveindex.Printable(route, ""), Path: e.Path, Depth: e.Depth, Seed: e.Seed, Scripts: scripts}
+}
+
 func (q *Queue) offerRoute(e crawl.Entry, route string, scripts uint64) {
-	page := &wire.RenderPage{Url: e.URL + archiveindex.Printable(route, ""), Path: e.Path, Depth: e.Depth, Seed: e.Seed, Scripts: scripts}
+	q.offerOnce(routeOf(e, route, scripts))
+}
+
+func (q *Queue) offerOnce(page *wire.RenderPage) {
 	switch key, known := q.routeKey(page); {
 	case known || len(page.Url) > crawl.MaxURLBytes:
 	case len(q.routes) >= maxRemembered:
@@ -257,7 +280,7 @@ func (q *Queue) warnUnrendered(page *wire.RenderPage) {
 	}
 }
 
-// warningFor says nothing of a page that may well be whole: its class would pass it over, or the cluster was not meant to render.
+// warningFor says nothing of a page that has content of its own, if the crawl or the cluster was not meant to render.
 func (q *Queue) warningFor(c *class, page *wire.RenderPage) crawl.WarningCode {
 	if page.AsksConsent {
 		return crawl.WarnConsentWall
@@ -265,6 +288,8 @@ func (q *Queue) warningFor(c *class, page *wire.RenderPage) crawl.WarningCode {
 		return crawl.WarnNeedsBrowser
 	} else if q.crawl.Spec().Render == crawl.RenderAll || q.served && q.wantedIn(c, page) {
 		return crawl.WarnNotRendered
+	} else if q.served {
+		return crawl.WarnSampled
 	}
 	return ""
 }
@@ -301,6 +326,7 @@ func (q *Queue) Unrendered() map[crawl.WarningCode]Loss {
 // Abandon gives up all pages. Calls that are still running will find theirs gone.
 func (q *Queue) Abandon() {
 	q.endPutOff(q.leaveOut)
+	q.unparkAll()
 	for _, page := range q.Pages() {
 		q.warnUnrendered(page)
 		q.removePage(page)

@@ -17,6 +17,7 @@ type stored struct {
 	missed  int                         // their missedBytes
 	routes  map[uint64]bool             // that have been found
 	served  bool                        // see wire.Renders
+	run     int64                       // likewise
 	changes *wire.Renders
 }
 
@@ -32,7 +33,6 @@ func Open(c Crawl, account *memory.Account, log []*wire.LogEntry) *Queue {
 	q := &Queue{crawl: c, account: account, memory: account.Charge(memory.State, 0), readableURLs: -1}
 	q.stored = stored{pages: map[uint64]*wire.RenderPage{}, routes: map[uint64]bool{}, changes: &wire.Renders{}}
 	q.tried = map[uint64]bool{}
-	q.restoreClasses(log)
 	var order []*wire.RenderPage
 	for _, entry := range log {
 		for _, page := range entry.Renders.GetPages() {
@@ -46,6 +46,7 @@ func Open(c Crawl, account *memory.Account, log []*wire.LogEntry) *Queue {
 		}
 		q.spill.apply(entry.Renders)
 		q.served = q.served || entry.Renders.GetServed()
+		q.run = max(q.run, entry.Renders.GetRun())
 	}
 	slices.SortStableFunc(order, func(a, b *wire.RenderPage) int { return len(b.Missed) - len(a.Missed) }) // those that were open go on
 	for _, page := range order {
@@ -81,7 +82,7 @@ func (q *Queue) BeginCommit(checkpoint bool, newName func() string) *Commit {
 	// A reader applies Done last, so it must not name a page that has come back since.
 	c.Entry.Done = slices.DeleteFunc(c.Entry.Done, func(key uint64) bool { return q.pages[key] != nil })
 	c.Entry.Pages = slices.DeleteFunc(c.Entry.Pages, func(page *wire.RenderPage) bool { return q.pages[digest(page.Url)] != page })
-	c.Entry.Served, c.Entry.Classes = q.served, q.commitClasses(checkpoint)
+	c.Entry.Served, c.Entry.Run = q.served, min(q.run, SampleAfter)
 	return c
 }
 
@@ -103,6 +104,9 @@ func (q *Queue) Pages() (pages []*wire.RenderPage) {
 	}
 	for _, c := range q.turns {
 		pages = append(pages, c.queue...)
+	}
+	for _, document := range slices.Sorted(maps.Keys(q.byDocument)) {
+		pages = append(pages, q.byDocument[document]...)
 	}
 	return append(pages, q.putOff...)
 }

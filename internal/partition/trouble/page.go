@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/sys/failpoint"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -41,7 +40,7 @@ const (
 
 func causeOf(f *Failure) cause {
 	switch {
-	case crawl.IsRateLimit(int(f.Status)):
+	case f.Status == 429:
 		return refusal
 	case f.Kind == wire.Failure_DROPPED:
 		return dropped

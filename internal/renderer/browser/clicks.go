@@ -153,7 +153,7 @@ func (r *reader) press(c *control) {
 		effects = r.effects(c) // They are of our own making, and are not kept.
 	}
 	data := r.requests.routerData()
-	o := outcome{fruitful: isNew || r.requests.useful() > asked, left: hasLeft()}
+	o := outcome{fruitful: isNew || r.requests.useful() > asked, shows: effects.shows && !misled, left: hasLeft()}
 	o.spent = misled || o.left || data != "" || !slices.Contains(c.frame.present, c.Number) || c.rank > rankRetreat && !o.fruitful
 	if c.rank == rankLink { // A blank page asks for the same, whether it is loaded or a router leads to it.
 		o.fruitful = !r.page.Blank || !o.left || waits

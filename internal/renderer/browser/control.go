@@ -17,6 +17,7 @@ type description struct {
 	Opens       bool // Its role is to show a part of the page.
 	Unfolds     bool // It opens a menu of the site, whose links are in the page already.
 	Selects     bool // It is an option of a menu.
+	BesideMenu  bool // It is a button that may send the choice of a menu.
 	Pictured    bool // It is a picture, or lies in a player.
 	Overlaid    bool // It lies over the page.
 	Answers     bool // It and its peers stand beside a question.

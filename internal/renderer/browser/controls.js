@@ -116,6 +116,7 @@
       scale: /^\d+$/.test(label(e)) && isScale(peers),
       opens: is(e, "summary,[role=tab],[role=treeitem],[aria-expanded],[aria-controls],[aria-haspopup],[aria-selected],[popovertarget],[commandfor],[role=tablist] *"),
       unfolds: is(e, "[aria-expanded],[aria-haspopup]") && !!within(e, "nav,[role=navigation]") && !within(e, "main,article,[role=main]") && !!e.nextElementSibling && !!first(e.nextElementSibling, "a[href]:not([href^='#'])"),
+      besideMenu: !menu(e) && !address(e) && lineage(parent(e), 2).concat(parent(e) === body() ? [body()] : []).some((a) => first(a, "select")),
       selects: !!menu(e) && menu(e).form?.method !== "post",
       pictured: !!isLarge(picture(e)) || (!address(e) && lineage(e, 3).some((a) => a.textContent.length < 200 && first(a, "video,audio"))),
       overlaid: !!overlay,
@@ -130,6 +131,12 @@
   tools.isCount = (e, mark) => counters.get(e)?.replace(/\p{Nd}[\p{Nd}.,]*/u, mark) === e.textContent.replaceAll('"', "").trim();
   let grown = [];
   let replacedContent = false;
+  let showsMore = false;
+  const texts = new Set();
+  const isNewText = (node) => { // A counter, a clock or a month's name is too short, or differs only in its digits.
+    const words = /^(script|style)$/.test(node.localName) ? "" : (real(node, "textContent") ?? "").slice(0, 2000).replace(/[\p{Nd}\s]+/gu, "");
+    return words.length >= 12 && texts.size < 20_000 && texts.size < texts.add(words.slice(0, 200) + words.length).size;
+  };
   const note = (records) => {
     for (const record of records) {
       stale = true;
@@ -138,10 +145,41 @@
       if (/^(href|src|srcset|poster|data-src)$/.test(record.attributeName)) changed.add(record.target);
       replacedContent ||= [...record.removedNodes].some((node) => node instanceof Element && (node.textContent.length > 300 || is(node, "a,img") || first(node, "a,img")));
       for (const node of record.addedNodes) if (node instanceof Element) changed.add(node), grown.push(node);
+      for (const node of record.type === "characterData" ? [record.target] : record.addedNodes) showsMore = isNewText(node) || showsMore;
     }
   };
   const observer = new MutationObserver(note);
   const observe = (root) => observer.observe(root, { subtree: true, childList: true, attributes: true, characterDataOldValue: true });
+
+  // Chromium blocks every new window, and tab.go hears of each. A script may open an empty one first, and lead it on later.
+  const openWindow = window.open.bind(window);
+  const openStandIn = (url) => {
+    const go = (url) => void (url && URL.parse(url, real(document, "baseURI")) && openWindow(url, "_blank"));
+    const nothing = () => {};
+    const place = { assign: go, replace: go, set href(url) { go(url) } };
+    const shown = { get location() { return place }, set location(url) { go(url) } };
+    const written = Object.assign(Object.create(shown), { write: nothing, writeln: nothing, open: nothing, close: nothing, body: { style: {} } });
+    return go(url), Object.assign(Object.create(shown), { document: written, closed: false, focus: nothing, blur: nothing, close: nothing, postMessage: nothing });
+  };
+
+  // Each row of a list may have a button with the same label. The row's own text tells it from those of the list's other pages.
+  const rowTexts = (named) => {
+    const holds = new Map(); // by name, and then by element: how many controls of that name it holds
+    for (const [e, name] of named) {
+      const counts = holds.get(name) ?? holds.set(name, new Map()).get(name);
+      for (const a of [document, ...lineage(e, 6)]) counts.set(a, (counts.get(a) ?? 0) + 1);
+    }
+    const rowOf = (e, counts) => counts.get(document) > 1 && lineage(e, 6).findLast((a) => counts.get(a) === 1);
+    return new Map(named.map(([e, name]) => [e, rowOf(e, holds.get(name))]).filter(([e, row]) => row && row !== e).map(([e, row]) => [e, text(row, 60)]));
+  };
+
+  // A row that has only grown, as by the details that its button shows, is the same row. So is one whose button was pressed last.
+  const knownRows = new WeakMap();
+  const rowOnce = (e, row) => {
+    const known = knownRows.get(e);
+    const isSame = known !== undefined && (e === pressed || row.startsWith(known) || known.startsWith(row));
+    return isSame ? known : knownRows.set(e, row).get(e);
+  };
 
   const home = window === top ? "" : location.pathname;
   const numbers = new Map(); // by a control's key, which is the same after the page has drawn it anew
@@ -155,7 +193,7 @@
       selector = [marked, ...delegated()].join();
       [document, ...elements(document).map(tools.shadow).filter(Boolean)].forEach(observe);
       tools.onShadow = observe;
-      if (window === top) window.open = (url) => (/^http/.test(URL.parse(url, real(document, "baseURI"))) && url && location.assign(url), null); // The page will stay.
+      window.open = openStandIn;
       robots = first(real(document, "documentElement"), "meta[name=robots i]")?.outerHTML ?? "";
     }
     if (!stale) return { same: true };
@@ -175,9 +213,11 @@
     const all = usable.map((e) => [e, family(e)]);
     const shown = !isLong && all.filter(([e]) => address(e)).length < FEW_LINKS ? body().innerText : "";
     smallPage = shown.length < LITTLE_TEXT ? " " + shown : "";
-    for (const [e, kin] of all) {
-      const title = is(e, "[role=combobox],[aria-haspopup]:not(a)") ? "" : address(e) || label(e); // A menu's button names what was chosen last.
-      const name = [home, kin, title, script(e), picture(e)?.getAttribute("src")].join(" ").slice(0, 500);
+    const titleOf = (e) => (is(e, "[role=combobox],[aria-haspopup]:not(a)") ? "" : address(e) || label(e)); // A menu's button names what was chosen last.
+    const named = all.map(([e, kin]) => [e, [home, kin, titleOf(e), script(e), picture(e)?.getAttribute("src")].join(" ").slice(0, 500), kin]);
+    const rows = rowTexts(named.filter(([e]) => !address(e) && !menu(e)));
+    for (const [e, own, kin] of named) {
+      const name = own + rowOnce(e, rows.get(e) ?? "");
       const key = name + repeats.set(name, (repeats.get(name) ?? 0) + 1).get(name);
       if (!numbers.has(key)) {
         numbers.set(key, numbers.size + 1);
@@ -202,7 +242,7 @@
   tools.press = (number) => {
     const e = (pressed = present.get(number));
     if (!e?.isConnected) return false;
-    counters = new WeakMap();
+    [counters, showsMore] = [new WeakMap(), false];
     [grown, replacedContent, itsFamily, endsList] = [[], false, family(e), lineage(e, 3).some(followsList)];
     if (!address(e)) bringIntoView(menu(e) ?? e);
     if (menu(e) || e.type === "range") {
@@ -233,8 +273,9 @@
   tools.effect = () => {
     const isOuter = (e) => e.isConnected && !lineage(parent(e), 50).some((a) => changed.has(a));
     const html = [...changed].filter(isOuter).map(tools.markup).join("");
-    changed = new Set();
-    return { url: real(document, "URL"), base: real(document, "baseURI"), html: html && robots + html, gone: !pressed?.isConnected, changed: stale };
+    const shows = showsMore;
+    [changed, showsMore] = [new Set(), false];
+    return { shows, url: real(document, "URL"), base: real(document, "baseURI"), html: html && robots + html, gone: !pressed?.isConnected, changed: stale };
   };
 
   // usedUp reports whether a choice has given way to its answer, as a ballot does. For a lone control, it reports

@@ -79,3 +79,16 @@ func (r *requests) spareError(q request) bool {
 	r.lacks = true
 	return false
 }
+
+// noteWindow takes a new window for a click's departure, and reports whether it has. One that opens by itself is mostly an advertisement.
+func (r *requests) noteWindow(url string) bool {
+	document, route := crawl.SplitRoute(url)
+	document, err := weburl.Normalize(document)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err != nil || !r.clicking || len(url) > crawl.MaxURLBytes || len(r.departures) > maxVariants {
+		return false
+	}
+	r.departures = append(r.departures, document+route)
+	return true
+}

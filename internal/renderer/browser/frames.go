@@ -188,19 +188,20 @@ func (r *reader) mayPress(link *control) bool {
 type effects struct {
 	documents []*document // only their new parts
 	changed   bool
+	shows     bool // a text that it has not shown before
 	gone      bool // the control that was pressed
 }
 
 func (r *reader) effects(pressed *control) (all effects) {
 	for _, f := range r.frames {
 		var effect struct {
-			URL, Base, HTML string
-			Gone, Changed   bool
+			URL, Base, HTML      string
+			Gone, Changed, Shows bool
 		}
 		if r.evaluateIn(f.context, "__fairshare.effect()", &effect); f.context == 0 {
 			r.url = cmp.Or(withoutAnchor(effect.URL), r.url)
 		}
-		all.changed = all.changed || effect.Changed
+		all.changed, all.shows = all.changed || effect.Changed, all.shows || effect.Shows
 		if all.gone = all.gone || effect.Gone && f == pressed.frame; effect.HTML != "" {
 			all.documents = append(all.documents, &document{URL: effect.Base, HTML: effect.HTML})
 		}

@@ -410,3 +410,25 @@ func TestAJailIsChargedForMemoryThatItHasNotMapped(t *testing.T) {
 		j.close()
 	}
 }
+
+func TestTheDeathOfTheNetworkProcessIsTheBrowsersDeath(t *testing.T) {
+	t.Parallel()
+	b := start(t, Config{})
+	jail, killed := b.jail, 0
+	kill := func() error {
+		for _, process := range jail.processes() {
+			if strings.Contains(read(process, "cmdline"), "network.mojom.NetworkService") {
+				folder := open(unix.AT_FDCWD, process) // It names the process, whose number is another outside the jail.
+				defer unix.Close(folder)
+				if unix.PidfdSendSignal(folder, unix.SIGKILL, nil, 0) == nil {
+					killed++
+				}
+			}
+		}
+		return ErrMissing
+	}
+	_, err := b.Render(t.Context(), Page{URL: home, Captured: captured}, archiveFunc{scripted(`get('/api')`), kill})
+	if killed == 0 || !errors.Is(err, ErrDied) {
+		t.Errorf("after %d kills the render gave %v", killed, err)
+	}
+}

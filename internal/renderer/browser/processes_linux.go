@@ -20,6 +20,9 @@ import (
 // maxThreads is several times what Chromium needs. It also bounds the files that are open for one jail.
 const maxThreads = 512
 
+// maxNamingLooks last for some seconds of a render.
+const maxNamingLooks = 50
+
 // The places of fields in proc_pid_stat(5), counted from the state.
 const (
 	statUserTime = 11 // The system's time follows, and then both for the children that have ended.
@@ -34,12 +37,16 @@ type census struct {
 	threads        int
 	tooManyThreads bool // some threads are not known, for maxThreads
 	lastBusy       *thread
+	lostNetwork    bool // see usage.lostNetwork
 	buffer         [4096]byte
 }
 
 type process struct {
 	stat, status, tasks int
 	threads             map[string]*thread
+
+	looks     int // at its command, which it changes soon after its start
+	isNetwork bool
 }
 
 type thread struct {
@@ -105,6 +112,7 @@ func (j *jail) recount() {
 	folders := j.list()
 	for folder := range j.known {
 		if !slices.Contains(folders, folder) {
+			j.lostNetwork = j.lostNetwork || j.known[folder].isNetwork
 			j.forget(folder)
 		}
 	}
@@ -114,7 +122,8 @@ func (j *jail) recount() {
 			if j.tooManyThreads = j.tooManyThreads || j.threads == maxThreads; j.tooManyThreads {
 				continue
 			}
-			p = &process{open(unix.AT_FDCWD, folder+"/stat"), open(unix.AT_FDCWD, folder+"/status"), open(unix.AT_FDCWD, folder+"/task"), map[string]*thread{}}
+			p = &process{threads: map[string]*thread{}}
+			p.stat, p.status, p.tasks = open(unix.AT_FDCWD, folder+"/stat"), open(unix.AT_FDCWD, folder+"/status"), open(unix.AT_FDCWD, folder+"/task")
 			j.known[folder] = p
 		}
 		if strings.HasSuffix(folder, "/1") { // It only waits.
@@ -208,9 +217,14 @@ func (j *jail) usage() (u usage) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.recount()
-	for _, p := range j.known {
+	u.lostNetwork = j.lostNetwork
+	for folder, p := range j.known {
+		if p.looks++; p.looks <= maxNamingLooks && !p.isNetwork {
+			p.isNetwork = strings.Contains(read(folder, "cmdline"), "network.mojom.NetworkService")
+		}
 		if stat := bytes.Fields(afterName(j.reread(p.stat))); len(stat) > statThreads {
 			u.stopped = u.stopped || string(stat[0]) == "T"
+			u.lostNetwork = u.lostNetwork || p.isNetwork && string(stat[0]) == "Z"
 			for _, field := range stat[statUserTime:][:4] {
 				ticks, _ := strconv.Atoi(string(field))
 				u.cpu += time.Duration(ticks) * time.Second / 100

@@ -11,6 +11,8 @@ import (
 
 const maxOwnReloads = 3
 
+const keptReloading = "it kept reloading"
+
 // comeBack follows a page that reloads itself, or that tried to leave before it was parsed, perhaps for a notice that
 // each visitor gets once. It goes on while the page stores something new, and so may act otherwise.
 func (t *tab) comeBack() {
@@ -29,10 +31,11 @@ func (t *tab) comeBack() {
 		if here != own || goal != own && visit.Parsed {
 			return
 		}
+		t.reloaded = t.reloaded || goal == own
 		mayDiffer := visit.Stored != stored || goal == own && reloads == 0
 		if !mayDiffer || reloads == maxOwnReloads || !t.mayGoOn() {
 			if mayDiffer || goal == own && !visit.Parsed {
-				t.requests.cut("it kept reloading")
+				t.requests.cut(keptReloading)
 			}
 			return
 		}

@@ -30,6 +30,7 @@ type control struct {
 	barren int      // how many of the clicks that led to it, counting backwards, found nothing
 
 	done      bool
+	hasSent   bool // It has been the tour's sender.
 	stirred   bool // It has led to a request, or has revealed another control.
 	clicks    int
 	fruitless int // of the latest of those
@@ -41,6 +42,7 @@ type family struct {
 	leaves           bool // A member has led to another page.
 	order            int  // of its first fruit, from 1
 	fruit, fruitless int
+	unsentInVain     int             // see pairWithMenu
 	fruitAtChoice    map[*family]int // its fruit when a member of the other was last chosen
 }
 
@@ -54,6 +56,9 @@ type tour struct {
 	fruitful     []*family
 	last, sought *control
 	batch        int
+
+	sender *control // see pairWithMenu
+	unsent *family  // of the option that it is to send
 }
 
 // meet returns the control that has a description, which the last click has revealed if it is new.
@@ -142,6 +147,7 @@ func (c *control) stage() rank {
 // An outcome is what came of a click.
 type outcome struct {
 	fruitful bool // The page asked for something new, or showed a new link. For a link: a script took it over.
+	shows    bool // The page showed a new text. That is no fruit, but a list that does so is not at its end.
 	left     bool // It led to another page.
 	spent    bool // There is no use in clicking it again.
 }
@@ -149,6 +155,29 @@ type outcome struct {
 // passOver notes a click that has done nothing.
 func (t *tour) passOver(c *control) {
 	c.done, c.clicks, c.family.fruitless = true, c.clicks+1, c.family.fruitless+1
+	t.pairWithMenu(c, false)
+}
+
+// pairWithMenu takes each click. Some menus do nothing until a button beside them is pressed. So once such a button has borne fruit,
+// it is pressed after each option that has borne none, until that has been in vain a few times in a row.
+func (t *tour) pairWithMenu(c *control, fruitful bool) {
+	switch {
+	case c == t.sender && t.unsent != nil && fruitful:
+		t.unsent.unsentInVain, t.unsent.fruitless, t.unsent = 0, 0, nil
+	case c == t.sender && t.unsent != nil:
+		t.unsent.unsentInVain, t.unsent = t.unsent.unsentInVain+1, nil
+	case c.BesideMenu && fruitful && c.stage() == rankRetreat && !c.hasSent:
+		t.sender, c.hasSent = c, true
+		for _, option := range t.all {
+			if f := option.family; option.Selects && f.fruit == 0 {
+				option.done, f.fruitless, f.unsentInVain = false, 0, 0
+			}
+		}
+	case c.Selects && !fruitful && t.sender != nil && c.family.fruit == 0 && c.family.unsentInVain < patience:
+		t.batch++
+		t.unsent = c.family
+		t.sender.done, t.sender.family.fruitless, t.sender.batch = false, 0, t.batch
+	}
 }
 
 func (t *tour) clicked(c *control, o outcome) {
@@ -156,6 +185,8 @@ func (t *tour) clicked(c *control, o outcome) {
 	t.last, t.batch, c.clicks = c, t.batch+1, c.clicks+1
 	if f.leaves = f.leaves || o.left; o.fruitful {
 		c.fruitless, f.fruitless, f.fruit = 0, 0, f.fruit+1
+	} else if o.shows && !detour && !o.left {
+		c.fruitless, f.fruitless = 0, 0
 	} else if !detour {
 		c.fruitless, f.fruitless = c.fruitless+1, f.fruitless+1
 	}
@@ -167,6 +198,7 @@ func (t *tour) clicked(c *control, o outcome) {
 			other.done = other.done || other.Notice == c.Notice && other.rank == rankConsent
 		}
 	}
+	t.pairWithMenu(c, o.fruitful)
 	if !o.fruitful || c.stage() > rankRetreat {
 		return
 	}

@@ -60,6 +60,9 @@ type Found struct {
 	Names        crawl.Names // likewise
 	Charset      string      // likewise
 
+	Routes     []string // as in wire.Result
+	routeBytes int
+
 	Sketch      novelty.Sketch // nil for a redirect, and unless the crawl judges content
 	needsSketch bool           // Record is to make it
 }
@@ -247,6 +250,7 @@ func Sift(found Found, from crawl.Entry, scope *crawl.Scope, proceed func() bool
 		}
 	}
 	found.Links = append(kept.Links(), files.Links()...)
+	found.Routes = slices.DeleteFunc(found.Routes, func(url string) bool { return !proceed() || !isRouteOf(scope, from, url) })
 	return found
 }
 

@@ -1,6 +1,8 @@
 package capture
 
 import (
+	"slices"
+
 	"crypto/sha1"
 	"io"
 	"net/http"
@@ -15,6 +17,28 @@ import (
 	"github.com/harborlight/fairshare/internal/web/novelty"
 )
 
+// maxRouteBytes bounds the routes in one result.
+const maxRouteBytes = 256 << 10
+
+// isRouteOf judges a route as a link, so that depth and exclusions apply to it.
+func isRouteOf(scope *crawl.Scope, from crawl.Entry, url string) bool {
+	link, skip := scope.Admit(from, crawl.Link{URL: []byte(url), Hop: crawl.HopLink})
+	return skip == "" && !link.IsLinkedFile()
+}
+
+func (s *searcher) addRoute(scope *crawl.Scope, url string) {
+	if s.redact != nil {
+		url = s.redact(url)
+	}
+	switch f := &s.found; {
+	case !scope.HasPatterns() && !isRouteOf(scope, s.from, url): // Otherwise Sift judges it.
+	case f.routeBytes < maxRouteBytes:
+		f.Routes, f.routeBytes = append(f.Routes, index.Printable(url, "")), f.routeBytes+len(url)
+	case !slices.Contains(f.Warnings, crawl.WarnNotRendered):
+		f.Warnings = append(f.Warnings, crawl.WarnNotRendered)
+	}
+}
+
 // find searches a document, and lets the sketcher read along if it must.
 func (s *searcher) find(doc links.Document, scope *crawl.Scope) links.Summary {
 	if scope.JudgesContent() && novelty.NeedsReading(s.from) {
@@ -24,6 +48,7 @@ func (s *searcher) find(doc links.Document, scope *crawl.Scope) links.Summary {
 	label, isLeaf, inside := s.finder.Label, scope.IsLeaf(s.from), scope.Around(doc.URL)
 	if scope.IsOwnPage(s.from) {
 		doc.Unsupported = s.found.refuseScheme
+		doc.Routed = func(url string) { s.addRoute(scope, url) }
 	}
 	return s.finder.Find(doc, func(url []byte, hop crawl.Hop) {
 		if doc.Reader != nil {

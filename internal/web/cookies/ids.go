@@ -53,6 +53,20 @@ func (l List) IDs() List {
 // WithoutIDs returns the other cookies.
 func (l List) WithoutIDs() List { return slices.DeleteFunc(slices.Clone(l), IsID) }
 
+// SplitSessions parts the cookies that came with a consent. A session's is named like one, or like an id that the site has
+// given a visitor who had agreed to nothing. The others hold the consent itself, which often looks like an id too.
+func (l List) SplitSessions(unasked List) (sessions, others List) {
+	for _, c := range l {
+		isAlike := func(other *wire.Cookie) bool { return other.Name == c.Name && IsID(other) }
+		if IsID(c) && (namesSession(c.Name) || slices.ContainsFunc(unasked, isAlike)) {
+			sessions = append(sessions, c)
+		} else {
+			others = append(others, c)
+		}
+	}
+	return sessions, others
+}
+
 // AsSettings returns the same cookies, marked as no ids whatever they look like. All of a seed's pages get such a cookie from the seed's jar.
 func (l List) AsSettings() (settings List) {
 	for _, c := range l {

@@ -18,7 +18,17 @@ func (f *Finder) CallsItFile(url []byte) bool {
 	before := text[max(0, f.anchor.start-labelReach):f.anchor.start]
 	after, content, _ := bytes.Cut(text[f.anchor.end:min(len(text), int(f.anchor.end)+labelReach)], []byte(">"))
 	return attributesNameFile(before[bytes.LastIndexByte(before, '<')+1:]) || attributesNameFile(after) ||
-		isPictureFrom(content, weburl.HostBytes(url)) || urlwords.LabelNamesFile(f.Label())
+		isPictureFrom(content, weburl.HostBytes(url)) || f.textNamesFile()
+}
+
+// textNamesFile reads all of a link's text, since the format often has an element of its own, as in "Minutes <span>(PDF)</span>".
+func (f *Finder) textNamesFile() bool {
+	for text := range f.texts {
+		if urlwords.LabelNamesFile(text) {
+			return true
+		}
+	}
+	return urlwords.LabelNamesFile(f.nameOfIcon())
 }
 
 // isPictureFrom reports whether the content of a link begins with an img element that names a host.

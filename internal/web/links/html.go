@@ -142,7 +142,7 @@ func (s *htmlScanner) show(text []byte) {
 	}
 }
 
-// showContent notes a link, a picture or a frame.
+// showContent notes a link, a film or a frame.
 func (s *htmlScanner) showContent() { s.hasContent = s.hasContent || !s.inNoscript }
 
 func (s *htmlScanner) scan(text []byte, format format) {

@@ -70,6 +70,8 @@ type Document struct {
 	Proceed func() bool
 	// Unsupported, unless nil, is given the UnsupportedHost of each link and embed that has one.
 	Unsupported func(host []byte)
+	// Routed, unless nil, is given each link to a route of another document, such as /catalogue/#/record/7, after that document's link.
+	Routed func(url string)
 	// Reader, unless nil, is given the text of a document that is markup.
 	Reader TextReader
 }
@@ -378,11 +380,27 @@ func (f *Finder) report(ref []byte, hop crawl.Hop) {
 		return
 	}
 	if url, ok := f.resolver.Resolve(f.charset.encodeQuery(ref)); ok {
+		routed := f.withRoute(url, ref, hop)
 		f.emit(url, hop)
 		f.reportViewedFile(url)
+		if routed != "" {
+			f.doc.Routed(routed)
+		}
 	} else if host := UnsupportedHost(ref); host != nil && f.doc.Unsupported != nil {
 		f.doc.Unsupported(host)
 	}
+}
+
+// withRoute returns what Document.Routed is to get of a reference that has led to a URL, or "".
+func (f *Finder) withRoute(url, ref []byte, hop crawl.Hop) string {
+	at := bytes.IndexByte(ref, '#')
+	if at < 0 || f.doc.Routed == nil || hop != crawl.HopLink || f.nofollow && f.doc.ObeyNofollow || string(url) == f.doc.URL {
+		return ""
+	}
+	if _, route := crawl.SplitRoute(string(bytes.TrimSpace(ref[at:]))); strings.Trim(route, "#!/") != "" {
+		return string(url) + route
+	}
+	return ""
 }
 
 func (f *Finder) emit(url []byte, hop crawl.Hop) {

@@ -60,6 +60,26 @@ func (f *Finder) Label() []byte {
 	if !f.anchor.present() {
 		return nil
 	}
+	for text := range f.texts {
+		return text
+	}
+	return f.nameOfIcon()
+}
+
+// inside returns where the content of the link ends, as far as it is read.
+func (f *Finder) inside() (end int) {
+	end = min(len(f.scanner.text), int(f.anchor.end)+labelReach)
+	rest := f.scanner.text[f.anchor.end:end]
+	f.proceed(labelReach)
+	for len(rest) > 0 && !isTagName(rest, "/a") && !isTagName(rest, "a") {
+		_, rest, _ = bytes.Cut(rest, []byte(">"))
+		_, rest, _ = bytes.Cut(rest, []byte("<"))
+	}
+	return end - len(rest)
+}
+
+// texts yields each piece of text inside the link. It is valid until the next.
+func (f *Finder) texts(yield func([]byte) bool) {
 	end := min(len(f.scanner.text), int(f.anchor.end)+labelReach)
 	rest := f.scanner.text[f.anchor.end:end]
 	f.proceed(labelReach)
@@ -68,13 +88,17 @@ func (f *Finder) Label() []byte {
 		start := end - len(rest)
 		var text []byte
 		text, rest, _ = bytes.Cut(rest, []byte("<"))
-		if len(trimSpace(text)) > 0 {
-			return bytes.TrimSpace(f.attribute(span{int32(start), int32(start + len(text))}))
+		if len(trimSpace(text)) > 0 && !yield(bytes.TrimSpace(f.attribute(span{int32(start), int32(start + len(text))}))) {
+			return
 		}
 	}
+}
+
+// nameOfIcon returns the name that the link or a picture in it has in place of a text, or nothing.
+func (f *Finder) nameOfIcon() []byte {
 	start := max(0, int(f.anchor.start)-labelReach)
 	start += max(0, bytes.LastIndexByte(f.scanner.text[start:f.anchor.start], '<'))
-	if at := iconName.FindSubmatchIndex(f.scanner.text[start : end-len(rest)]); at != nil {
+	if at := iconName.FindSubmatchIndex(f.scanner.text[start:f.inside()]); at != nil {
 		return bytes.TrimLeft(f.attribute(span{int32(start + at[2]), int32(start + at[3])}), `"'`)
 	}
 	return nil

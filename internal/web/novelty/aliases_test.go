@@ -153,7 +153,7 @@ func TestATrackingParameterThatASiteHeedsMakesNoAlias(t *testing.T) {
 	}
 }
 
-func TestEachOriginShowsForEachParameterWhetherItIsIdle(t *testing.T) {
+func TestEachPageShowsForEachParameterWhetherItIsIdle(t *testing.T) {
 	tracker := New(nil)
 	save := func(url, content string) {
 		tracker.Judge(Page{Entry: crawl.Entry{URL: url, Path: "L"}, Status: 200, Sketch: OfFile(content)})
@@ -171,8 +171,8 @@ func TestEachOriginShowsForEachParameterWhetherItIsIdle(t *testing.T) {
 	want("http://a.test/1?utm_source=x", "")
 	want("http://a.test/4?PHPSESSID=3", "http://a.test/4?PHPSESSID=2")
 	save("http://a.test/1?utm_source=x", "same")
-	want("http://a.test/2?utm_source=y", "http://a.test/2")
-	for _, url := range []string{"http://b.a.test/1?utm_source=y", "http://a.test/2?utm_source=y&utm_term=z", "http://a.test/3?utm_source=y", "http://a.test/4?PHPSESSID=3&utm_term=z"} {
+	want("http://a.test/1?utm_source=y", "http://a.test/1")
+	for _, url := range []string{"http://a.test/2?utm_source=y", "http://a.test/1?utm_source=y&utm_term=z", "http://b.a.test/1?utm_source=y", "http://a.test/2?utm_source=y&utm_term=z", "http://a.test/3?utm_source=y", "http://a.test/4?PHPSESSID=3&utm_term=z"} {
 		want(url, "")
 	}
 	save("http://a.test/2?utm_source=y&utm_term=z", "other")

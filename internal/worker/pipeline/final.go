@@ -34,5 +34,5 @@ func (v *visit) failForGood(task *wire.Task, err error) *wire.Result {
 
 // stands reports whether a response is saved although it shows trouble. With 429 or 503 a site says that it has done nothing.
 func (v *visit) stands(r *response) bool {
-	return !crawl.IsRateLimit(r.Status) && r.Status != http.StatusServiceUnavailable && v.mayChange(r.task)
+	return r.Status != http.StatusTooManyRequests && r.Status != http.StatusServiceUnavailable && v.mayChange(r.task)
 }

@@ -104,7 +104,7 @@ func (p *Pipeline) badResponse(v *visit, r *response) *wire.Failure {
 		failure.Broke = &wire.Break{Got: r.BodySize(), Missing: r.Missing()}
 	}
 	retryAfter := r.RetryAfter()
-	if crawl.IsRateLimit(r.Status) || r.Status == http.StatusServiceUnavailable && retryAfter == 0 {
+	if r.Status == http.StatusTooManyRequests || r.Status == http.StatusServiceUnavailable && retryAfter == 0 {
 		failure.Kind = wire.Failure_OVERLOADED // 503 is what nginx's rate limits answer
 	}
 	if retryAfter > 0 {
@@ -112,7 +112,7 @@ func (p *Pipeline) badResponse(v *visit, r *response) *wire.Failure {
 		p.shared.cfg.RetryAfter(weburl.Host(r.task.Url), v.lastEnd.Add(retryAfter))
 	}
 	failure.RetryAfter = retryAfter > 0
-	failure.HasResult = r.task.LastTry && !crawl.IsRateLimit(r.Status) && (r.task.Postponed || !failure.RetryAfter)
+	failure.HasResult = r.task.LastTry && r.Status != http.StatusTooManyRequests && (r.task.Postponed || !failure.RetryAfter)
 	if failure.HasResult {
 		p.capture(r)
 	} else {

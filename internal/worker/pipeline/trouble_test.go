@@ -100,7 +100,13 @@ func TestWhichBrokenResponsesAreTheSitesAnswer(t *testing.T) {
 }
 
 func TestAForbiddenPageIsSavedAndEndsItsVisit(t *testing.T) {
-	withRig(t, ample(t), func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) }, func(t *testing.T, r *rig) {
+	for _, status := range []int{http.StatusForbidden, http.StatusNotAcceptable, 430} {
+		wantForbidden(t, status)
+	}
+}
+
+func wantForbidden(t *testing.T, status int) {
+	withRig(t, ample(t), func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) }, func(t *testing.T, r *rig) {
 		p := r.crawl("c")
 		p.visit(t.Context(), 0, "/1", "/2")
 		if pages, ends := p.finish(); len(pages) != 1 || !slices.Equal(ends[0].Answers, []wire.Answer{wire.Answer_FORBIDDEN}) {

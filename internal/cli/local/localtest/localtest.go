@@ -82,7 +82,7 @@ func StartWith(t testing.TB, connectTo string) *Cluster {
 }
 
 // StartRendering is StartWith for a cluster with a renderer. It skips the test on a machine that cannot have one.
-func StartRendering(t testing.TB, connectTo string) *Cluster {
+func StartRendering(t testing.TB, connectTo string, changes ...func(*worker.Config)) *Cluster {
 	t.Helper()
 	program, err := browser.Find("auto")
 	if err == nil {
@@ -96,10 +96,10 @@ func StartRendering(t testing.TB, connectTo string) *Cluster {
 	} else if err != nil {
 		t.Fatal(err)
 	}
-	return start(t, connectTo, program)
+	return start(t, connectTo, program, changes...)
 }
 
-func start(t testing.TB, connectTo, browserProgram string) *Cluster {
+func start(t testing.TB, connectTo, browserProgram string, changes ...func(*worker.Config)) *Cluster {
 	t.Helper()
 	dir := t.TempDir()
 	// Not the test's own log, which is lost if an etcd that gives up ends the process.
@@ -111,7 +111,11 @@ func start(t testing.TB, connectTo, browserProgram string) *Cluster {
 	log := slog.New(slog.NewMultiHandler(
 		slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError}), slog.NewTextHandler(all, &slog.HandlerOptions{Level: slog.LevelDebug}),
 	)).With("test", t.Name())
-	embedded, err := local.Embed(t.Context(), dir, worker.Config{Slots: 16, MemoryBytes: 1 << 30, ConnectTo: []string{connectTo}, Log: log}, renderer.Config{Program: browserProgram, Browsers: 2, SpareBytes: 2 << 30, Log: log})
+	own := worker.Config{Slots: 16, MemoryBytes: 1 << 30, ConnectTo: []string{connectTo}, Log: log}
+	for _, change := range changes {
+		change(&own)
+	}
+	embedded, err := local.Embed(t.Context(), dir, own, renderer.Config{Program: browserProgram, Browsers: 2, SpareBytes: 2 << 30, Log: log})
 	if err != nil {
 		t.Fatal(err)
 	}

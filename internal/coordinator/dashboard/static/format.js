@@ -95,6 +95,7 @@ export const skip = (code) => skips[code] ?? capital(code.replaceAll("_", " "));
 const warnings = {
   needs_browser: "Pages that need a browser",
   not_rendered: "Pages whose scripts were not run",
+  scripts_sampled: "Pages whose scripts were only sampled",
   consent_wall: "Pages behind a notice that asks for consent",
   render_incomplete: "Pages whose scripts did not finish",
   not_captured: "Pages with requests that cannot be archived",
