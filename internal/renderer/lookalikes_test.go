@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func TestALookAlikeThatGivesItsScriptsSomethingElseIsRendered(t *testing.T) {
@@ -46,4 +47,28 @@ func TestALookAlikeThatGivesItsScriptsSomethingElseIsRendered(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALargeCrawlRunsAPageThatHasAnElementWhichItsScriptsSeek(t *testing.T) {
+	const pages, odd = 30, "/news/22"
+	web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
+		switch formula := map[bool]string{true: "<math><mi>x</mi></math>"}[r.URL.Path == odd]; {
+		case r.URL.Path == "/":
+			for page := range pages {
+				fmt.Fprintf(w, `<a href="/news/%d">more</a>`, page)
+			}
+		case r.URL.Path == "/common.js":
+			io.WriteString(w, `if (document.querySelector("math")) fetch("/extra" + location.pathname)`)
+		case strings.HasPrefix(r.URL.Path, "/news/"):
+			fmt.Fprintf(w, `<!DOCTYPE html><p>An article. <a href="/">Home</a>%s<script src="/common.js"></script>`, formula)
+		}
+	}, samplingAtOnce)
+	done := web.Finished(t, localtest.Hasty("http://a.test/"))
+	var breach error
+	if !warns(done, crawl.WarnSampled) {
+		t.Fatalf("it warns only of %+v", done.Warnings)
+	} else if len(web.take("GET a.test/extra")) == 0 {
+		breach = fmt.Errorf("%s was passed over", odd)
+	}
+	knownbug.Shows(t, "4406", breach)
 }

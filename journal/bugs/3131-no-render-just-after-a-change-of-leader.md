@@ -1,6 +1,6 @@
 # 3131. A crawl can end without rendering just after a coordinator dies
 
-Status: open
+Status: mended
 
 **Found by** `mixed-storm` in [the last check of format 14](../388-the-last-check-of-format-14.md), once.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** Not traced. A new leader may answer that there is no renderer before the renderers have found it.
 
-**Fix.** None.
+**Fix.** It was traced and mended as [4401](4401-a-new-leader-forgets-renderers.md).
 
 **Test.** None. `lab run mixed-storm --seed 71200` showed it.

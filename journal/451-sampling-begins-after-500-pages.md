@@ -1,0 +1,16 @@
+# 451. Sampling begins after 500 pages
+
+**The problem.** Under `render: auto`, three renders that found nothing closed a class of pages. An independent check built five kinds of small site at which that lost files in silence ([4406](bugs/4406-sampling-passes-over-pages.md)). Earlier rounds had answered such finds with finer classes, and with rules that explained a late find so that the crawl need not warn.
+
+**The rule.** No likeness proves that a page loads nothing. So a crawl runs every page with scripts until it has run 500, and then warns of every page that it passes over.
+
+| option | why not |
+|---|---|
+| more signs of likeness | each round found new sites that show no sign, or one that we do not read |
+| `render: all` by default | a national crawl would need several hundred times its CPU |
+| warn under `not_rendered` | most large crawls would have that warning, and it would hide a missing renderer |
+| **run the first 500, and warn under a code of its own** | |
+
+**What went.** The log no longer has classes. `passedover.go`, which stored them only to decide whether to warn, is deleted. The log has one number, so a crawl that moves does not begin its 500 anew. A crawl of format 14 that is running at the upgrade runs 500 more pages, and does not warn of those that it had passed over before.
+
+**Tests that were replaced.** Those of sampling now start as if 500 pages had been run, and demand the warning with the exact count where they demanded none: `TestAutoRendersOnlyWhereThatMayFindSomething`, `TestAutoWarnsOfThePagesThatItPassedOverAndGoesOnOnceASampleFindsSomething`, `TestAutoRendersThePagesThatHaveWhatTheirScriptsLookFor`, `TestALookAlikeThatGivesItsScriptsSomethingElseIsRendered`, `TestAdvertisingIsSampledAndTheAdviceGetsAllOfIt`, `TestACancelWouldCountWaitingLookAlikesAsSampled` and the test of the advice. The two tests of a new holder's explanations became `TestEveryPageIsRunUntilACrawlHasRunEnoughHoweverOftenItMoves`.
