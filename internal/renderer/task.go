@@ -101,10 +101,10 @@ func (j *task) render(ctx context.Context, terms *partition.Terms) error {
 		return err
 	}
 	document, err := j.archive.record(ctx, name)
-	if errors.Is(err, browser.ErrMissing) && j.page.Linked {
+	if errors.Is(err, browser.ErrMissing) && j.page.GetLinked() {
 		j.Unsaved = true
 		return nil
-	} else if errors.Is(err, browser.ErrRefused) && j.page.Linked { // The document has its own warning.
+	} else if errors.Is(err, browser.ErrRefused) && j.page.GetLinked() { // The document has its own warning.
 		return nil
 	} else if errors.Is(err, browser.ErrMissing) { // It was committed before the job was sent, so it lies in a gap.
 		j.Incomplete = true
@@ -112,7 +112,7 @@ func (j *task) render(ctx context.Context, terms *partition.Terms) error {
 	} else if err != nil {
 		return err
 	}
-	if j.page.Linked {
+	if j.page.GetLinked() {
 		if isPage, err := j.followLinked(document); !isPage {
 			return err
 		}

@@ -1,6 +1,6 @@
 # 510. A surplus response or a proxy's redirect is saved as a page
 
-Status: a limit
+Status: partly mended
 
 **Found by** independent checks of the known issues and of other programs' reports.
 
