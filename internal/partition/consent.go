@@ -5,6 +5,7 @@ package partition
 // A notice may lie at another domain than its site, so in a divided crawl such cookies go into the mail.
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -15,7 +16,20 @@ import (
 )
 
 // keepConsent takes the cookies that agreeing has set, in a browser or by the site's redirects.
-func (p *jars) keepConsent(now time.Time, set cookies.List) {
+func (p *jars) keepConsent(now time.Time, seed uint32, set cookies.List) {
+	var marked cookies.List
+	for _, c := range set {
+		if p.spec.SharesCookies() || p.isSession(seed, c) {
+			marked = append(marked, c)
+		} else {
+			marked = append(marked, cookies.List{c}.AsSettings()...)
+		}
+	}
+	p.storeConsent(now, marked)
+}
+
+// storeConsent takes cookies that keepConsent has judged, here or in another part.
+func (p *jars) storeConsent(now time.Time, set cookies.List) {
 	if len(set) == 0 {
 		return
 	}
@@ -35,6 +49,15 @@ func (p *jars) keepConsent(now time.Time, set cookies.List) {
 	p.trimCookies(before)
 }
 
+// isSession takes a cookie that has come with a consent, which often looks like an id itself. A session's cookie is
+// named like one, or like an id that the site gave the seed before any consent.
+func (p *jars) isSession(seed uint32, c *wire.Cookie) bool {
+	has := func(visitor cookies.Visitor, isID bool) bool {
+		return slices.ContainsFunc(p.cookies.For(visitor, c.Domain), func(old *wire.Cookie) bool { return old.Name == c.Name && cookies.IsID(old) == isID })
+	}
+	return cookies.NamesSession(c.Name) || has(cookies.FromSeed(seed), true) && !has(cookies.Consenting, false)
+}
+
 // passWall returns the details for the target of a redirect, which lies behind a notice if the redirect does.
 func (p *jars) passWall(now time.Time, from crawl.Entry, result *wire.Result, target crawl.Details) crawl.Details {
 	if !from.Details.IsBehindNotice() {
@@ -42,7 +65,7 @@ func (p *jars) passWall(now time.Time, from crawl.Entry, result *wire.Result, ta
 	}
 	agrees := from.Details.Get(crawl.Agrees)
 	if agrees != "" {
-		p.keepConsent(now, result.Cookies)
+		p.keepConsent(now, from.Seed, result.Cookies)
 	}
 	return target.With(crawl.Apart, crawl.BehindNotice).With(crawl.Agrees, agrees)
 }

@@ -116,7 +116,7 @@ func (p *division) takeNews(now time.Time, parcels []*wire.Parcel) error {
 			if err := proto.Unmarshal(parcel.Consent, cookie); err != nil {
 				return err
 			}
-			p.jars.keepConsent(now, cookies.List{cookie})
+			p.jars.storeConsent(now, cookies.List{cookie})
 		}
 	}
 	return nil

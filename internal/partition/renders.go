@@ -31,7 +31,7 @@ func (p *Partition) Rendered(now time.Time, job *wire.RenderJob, reply *wire.Ren
 		if n := reply.GetSkips()[string(crawl.SkipInCollection)]; n > 0 && reply.Missing == 0 { // A load's last reply has them all.
 			p.counts.Skips[string(crawl.SkipInCollection)] += n
 		}
-		if p.jars.keepConsent(now, reply.GetConsent()); len(p.news) > 0 {
+		if p.jars.keepConsent(now, reply.GetPage().GetSeed(), reply.GetConsent()); len(p.news) > 0 {
 			p.commitLog.changes.results++
 		}
 		if page := reply.GetPage(); page != nil {
@@ -122,6 +122,15 @@ func (p *renderedCrawl) Prospect(name string) rendering.Prospect {
 
 func (p *renderedCrawl) AddFinds(page *wire.RenderPage, reply *wire.RenderReply) int64 {
 	p.saveBuilt(page, reply.Built)
+	if page.OnlyEmbeds {
+		var embeds crawl.LinksBuilder
+		for link := range crawl.Links(reply.Links).Each() {
+			if link.Hop == crawl.HopEmbed {
+				embeds.AddLink(link)
+			}
+		}
+		reply.Links, reply.TooDeep = embeds.Links(), nil
+	}
 	from, links := p.results.judgeRendered(page, reply)
 	found, left := p.intake.addLinks(from, cookies.Own(string(page.OwnIds)).HandToEmbeds(links)), p.intake.leftOut(from, reply.Skips)
 	for link := range crawl.Links(reply.Links).Each() {
@@ -167,7 +176,14 @@ func (p *renderedCrawl) PassOver(url string) {
 	p.tally.warn(crawl.WarnSampled, 1, url)
 }
 
-func (p *renderedCrawl) IsInScope(url string) bool { return p.terms.Scope.Covers(url) }
+func (p *renderedCrawl) HasComeBack(e crawl.Entry) bool {
+	if e.Details.Get(crawl.Chain) == "" {
+		return false
+	}
+	redirects := len(chainOf(e).Earlier)
+	first := crawl.Entry{Path: e.Path[:max(0, len(e.Path)-redirects)]}
+	return redirects > 1 && !first.IsEmbed() && p.terms.Scope.Covers(e.URL)
+}
 
 func (p *renderedCrawl) Changed() {
 	p.changes.results++

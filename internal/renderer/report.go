@@ -204,7 +204,8 @@ func (r *report) addRoutes() {
 // digestOfLoads is wire.RenderReply.Loaded.
 func (j *task) digestOfLoads(needed []string) (digest uint64) {
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(needed))) {
-		if !j.known[browser.Link{URL: name, Hop: crawl.HopEmbed}] {
+		url, _, _ := strings.Cut(name, " ")
+		if !j.known[browser.Link{URL: name, Hop: crawl.HopEmbed}] && j.inScope(url, crawl.HopEmbed) {
 			digest += xxh3.HashString(name)
 		}
 	}

@@ -2862,14 +2862,17 @@ type RenderPage struct {
 	Scripts uint64                 `protobuf:"fixed64,5,opt,name=scripts,proto3" json:"scripts,omitempty"` // as in Result. If zero it is no page, but a script or data that a retry has saved
 	Steps   int32                  `protobuf:"varint,7,opt,name=steps,proto3" json:"steps,omitempty"`      // how often a browser has run it up to a wait, or to its end
 	// The flags stand together, so that a page takes less memory.
-	Blank         bool     `protobuf:"varint,6,opt,name=blank,proto3" json:"blank,omitempty"`                                  // scripts build all that it shows
-	Found         bool     `protobuf:"varint,8,opt,name=found,proto3" json:"found,omitempty"`                                  // its loads have led to a new URL
-	Uncaptured    bool     `protobuf:"varint,10,opt,name=uncaptured,proto3" json:"uncaptured,omitempty"`                       // it makes requests that no crawl can
-	AsksConsent   bool     `protobuf:"varint,195,opt,name=asks_consent,json=asksConsent,proto3" json:"asks_consent,omitempty"` // as in Result
-	Linked        bool     `protobuf:"varint,196,opt,name=linked,proto3" json:"linked,omitempty"`                              // it is a route to which another document links, so its own may be unsaved, or no page
-	Missed        []string `protobuf:"bytes,9,rep,name=missed,proto3" json:"missed,omitempty"`                                 // some of the URLs that it waits for
-	Earlier       []string `protobuf:"bytes,11,rep,name=earlier,proto3" json:"earlier,omitempty"`                              // browser.Result.Earlier
-	Names         []byte   `protobuf:"bytes,12,opt,name=names,proto3" json:"names,omitempty"`                                  // as in Result, or those of them that matter
+	Blank       bool `protobuf:"varint,6,opt,name=blank,proto3" json:"blank,omitempty"`                                  // scripts build all that it shows
+	Found       bool `protobuf:"varint,8,opt,name=found,proto3" json:"found,omitempty"`                                  // its loads have led to a new URL
+	Uncaptured  bool `protobuf:"varint,10,opt,name=uncaptured,proto3" json:"uncaptured,omitempty"`                       // it makes requests that no crawl can
+	AsksConsent bool `protobuf:"varint,195,opt,name=asks_consent,json=asksConsent,proto3" json:"asks_consent,omitempty"` // as in Result
+	// It has come back into the scope as an embed, and has content of its own. The links that its scripts add are not followed,
+	// as they would not be if a frame had led to it first. So a crawl saves the same pages in any order.
+	OnlyEmbeds    bool     `protobuf:"varint,197,opt,name=only_embeds,json=onlyEmbeds,proto3" json:"only_embeds,omitempty"`
+	Linked        bool     `protobuf:"varint,196,opt,name=linked,proto3" json:"linked,omitempty"` // it is a route to which another document links, so its own may be unsaved, or no page
+	Missed        []string `protobuf:"bytes,9,rep,name=missed,proto3" json:"missed,omitempty"`    // some of the URLs that it waits for
+	Earlier       []string `protobuf:"bytes,11,rep,name=earlier,proto3" json:"earlier,omitempty"` // browser.Result.Earlier
+	Names         []byte   `protobuf:"bytes,12,opt,name=names,proto3" json:"names,omitempty"`     // as in Result, or those of them that matter
 	Via           string   `protobuf:"bytes,100,opt,name=via,proto3" json:"via,omitempty"`
 	Trail         []byte   `protobuf:"bytes,101,opt,name=trail,proto3" json:"trail,omitempty"`                       // the detail crawl.Trail that it came with
 	OwnTrail      []byte   `protobuf:"bytes,102,opt,name=own_trail,json=ownTrail,proto3" json:"own_trail,omitempty"` // that of its links, once a render has shown something new
@@ -2978,6 +2981,13 @@ func (x *RenderPage) GetUncaptured() bool {
 func (x *RenderPage) GetAsksConsent() bool {
 	if x != nil {
 		return x.AsksConsent
+	}
+	return false
+}
+
+func (x *RenderPage) GetOnlyEmbeds() bool {
+	if x != nil {
+		return x.OnlyEmbeds
 	}
 	return false
 }
@@ -4906,7 +4916,7 @@ const file_head_proto_rawDesc = "" +
 	"\x03run\x18\xa6\x01 \x01(\x03R\x03runJ\x06\b\xa5\x01\x10\xa6\x01\"F\n" +
 	"\fSpilledPages\x12 \n" +
 	"\x03ref\x18\x01 \x01(\v2\x0e.fairshare.RefR\x03ref\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x05R\x05count\"\xb5\x04\n" +
+	"\x05count\x18\x02 \x01(\x05R\x05count\"\xd7\x04\n" +
 	"\n" +
 	"RenderPage\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
@@ -4921,7 +4931,9 @@ const file_head_proto_rawDesc = "" +
 	"uncaptured\x18\n" +
 	" \x01(\bR\n" +
 	"uncaptured\x12\"\n" +
-	"\fasks_consent\x18\xc3\x01 \x01(\bR\vasksConsent\x12\x17\n" +
+	"\fasks_consent\x18\xc3\x01 \x01(\bR\vasksConsent\x12 \n" +
+	"\vonly_embeds\x18\xc5\x01 \x01(\bR\n" +
+	"onlyEmbeds\x12\x17\n" +
 	"\x06linked\x18\xc4\x01 \x01(\bR\x06linked\x12\x16\n" +
 	"\x06missed\x18\t \x03(\tR\x06missed\x12\x18\n" +
 	"\aearlier\x18\v \x03(\tR\aearlier\x12\x14\n" +

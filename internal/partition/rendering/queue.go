@@ -13,7 +13,6 @@ import (
 	"cmp"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	archiveindex "github.com/harborlight/fairshare/internal/archive/index"
@@ -61,8 +60,9 @@ type Crawl interface {
 	SampleAfter() int64
 	// PassOver counts a page that is not rendered because of its class, and warns of it.
 	PassOver(url string)
-	// IsInScope reports whether a URL would be one of the crawl's pages if a link led to it.
-	IsInScope(url string) bool
+	// HasComeBack reports whether an embed is a page after all. A link that redirects through another host,
+	// as to a resolver of DOIs, counts as an embed from there on, even if its redirects come back into the scope.
+	HasComeBack(e crawl.Entry) bool
 	// Changed says that the next commit has something to hold, although no URL may have been settled.
 	Changed()
 	// AwaitCommit says that a call waits for the next commit.
@@ -167,21 +167,17 @@ func (q *Queue) Offer(e crawl.Entry, result *wire.Result, routes []string) {
 		page.Scripts = max(page.Scripts, 1)
 		q.offer(page, q.enqueue)
 	}
-	if !q.isShown(result) || q.isPart(e) || result.Scripts == 0 && !q.mendsPages(e, result) {
+	if !q.isShown(result) || e.IsEmbed() && !q.crawl.HasComeBack(e) || result.Scripts == 0 && !q.mendsPages(e, result) {
 		return
 	}
 	if !mayBeWall(e, result) {
-		q.offer(pageOf(e, result), q.enqueue)
+		page := pageOf(e, result)
+		page.OnlyEmbeds = e.IsEmbed() && !page.Blank
+		q.offer(page, q.enqueue)
 	}
 	for _, route := range routes {
 		q.offerRoute(e, route, result.Scripts)
 	}
-}
-
-// isPart reports whether a URL is only ever seen within another page. A link that redirects through another host,
-// as to a resolver of DOIs, counts as an embed from there on. It is a page all the same if it comes back into the scope.
-func (q *Queue) isPart(e crawl.Entry) bool {
-	return e.IsEmbed() && (e.Details.Get(crawl.Chain) == "" || !strings.HasSuffix(e.Path, string(crawl.HopRedirect)) || !q.crawl.IsInScope(e.URL))
 }
 
 // isShown reports whether a response may be content. A host for static files serves an application's inner addresses with 404.

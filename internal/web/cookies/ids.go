@@ -20,7 +20,8 @@ import (
 const MinIDBytes = 6
 
 var (
-	namesSession = regexp.MustCompile(`(?i)sess|sid$`).MatchString
+	// NamesSession is true of the usual names of a session's cookie.
+	NamesSession = regexp.MustCompile(`(?i)sess|sid$`).MatchString
 	// NamesFormToken is true of the cookies, and the headers, by which a site checks that a form is its own.
 	NamesFormToken = regexp.MustCompile(`(?i)[cx]srf|verification-?token`).MatchString
 	// isWords is true of settings such as international, north-america, zh-Hant-TW and Zürich, in any encoding.
@@ -31,7 +32,7 @@ const word = `(?:[A-Za-z]|[^[:ascii:]])(?:[a-z]|[^[:ascii:]]){0,14}`
 
 // IsID reports whether a site may know its visitor again by a cookie.
 func (p Pair) IsID() bool {
-	return namesSession(p.Name) || len(p.Value) >= MinIDBytes && !isWords(unescaped(p.Value))
+	return NamesSession(p.Name) || len(p.Value) >= MinIDBytes && !isWords(unescaped(p.Value))
 }
 
 // unescaped returns a value without its percent escapes, such as ASP.NET's c%3Dcy%7Cuic%3Dcy.
@@ -53,20 +54,6 @@ func (l List) IDs() List {
 // WithoutIDs returns the other cookies.
 func (l List) WithoutIDs() List { return slices.DeleteFunc(slices.Clone(l), IsID) }
 
-// SplitSessions parts the cookies that came with a consent. A session's is named like one, or like an id that the site has
-// given a visitor who had agreed to nothing. The others hold the consent itself, which often looks like an id too.
-func (l List) SplitSessions(unasked List) (sessions, others List) {
-	for _, c := range l {
-		isAlike := func(other *wire.Cookie) bool { return other.Name == c.Name && IsID(other) }
-		if IsID(c) && (namesSession(c.Name) || slices.ContainsFunc(unasked, isAlike)) {
-			sessions = append(sessions, c)
-		} else {
-			others = append(others, c)
-		}
-	}
-	return sessions, others
-}
-
 // AsSettings returns the same cookies, marked as no ids whatever they look like. All of a seed's pages get such a cookie from the seed's jar.
 func (l List) AsSettings() (settings List) {
 	for _, c := range l {
@@ -83,7 +70,7 @@ func MayHoldState(name string) bool {
 	if NamesFormToken(name) {
 		return false
 	}
-	return namesSession(name) || !strings.HasPrefix(strings.TrimPrefix(strings.TrimPrefix(name, "__Host-"), "__Secure-"), "_")
+	return NamesSession(name) || !strings.HasPrefix(strings.TrimPrefix(strings.TrimPrefix(name, "__Host-"), "__Secure-"), "_")
 }
 
 // HasSession reports whether the site itself may keep something under one of the cookies.

@@ -329,7 +329,7 @@ func TestAPageNeedsABrowserIfItIsBlankUntilItsScriptsRun(t *testing.T) {
 		"<h1>Map</h1><a href=/>home</a><div id=map></div>" + script:                                true,
 		"<a href=/>home</a><div class=rule></div>" + script:                                        false,
 		"<div id=comments></div><p>" + words + script:                                              false,
-		"<img src=photo>" + script:                                                                 false,
+		"<img src=photo>" + script:                                                                 true,
 		"<script type=application/ld+json>{}</script>":                                             false,
 		"<p>": false,
 	} {
