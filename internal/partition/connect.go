@@ -26,7 +26,7 @@ func (p *Partition) connect() {
 		common:  &p.common,
 		backlog: &p.carryover.backlog, changes: &p.commitLog.changes, history: p.triage.history, queue: &p.hosts.queue,
 		redirects: &p.chains.redirects, renders: p.intake.renders, reserved: &p.lender.reserved, stopBy: &p.departure.stopBy,
-		carryover: &p.carryover, chains: &p.chains, hosts: &p.hosts, lender: &p.lender, tally: &p.tally, triage: &p.triage,
+		carryover: &p.carryover, chains: &p.chains, hosts: &p.hosts, lender: &p.lender, permits: &p.permits, tally: &p.tally, triage: &p.triage,
 	}
 	p.permits.permitsNeeds = permitsNeeds{
 		common:  &p.common,

@@ -204,11 +204,19 @@ func (p *budget) hasLinksToDrop(h *host) bool {
 		return slices.ContainsFunc(tasks, func(t *task) bool { return !p.passesLimits(t.item.Entry) })
 	}
 	return h.limit != "" && (h.ready > 0 && len(h.pages) == 0 && p.queue.tasks < maxTasks ||
-		hasLink(h.pages) || hasLink(h.holderOnly) || hasLink(h.trouble.Retries))
+		hasLink(h.pages) || hasLink(h.holderOnly) || hasLink(h.trouble.Retries) || slices.ContainsFunc(h.lookups, p.isForStoppedLink))
+}
+
+// isForStoppedLink reports whether a lookup of robots.txt is for a page that a limit of the whole crawl stops. That page waits in no host's lists.
+func (p *budget) isForStoppedLink(t *task) bool {
+	return p.limits.reached != "" && !p.passesLimits(t.lookup.page)
 }
 
 // dropLinks drops some links of a host that has reached a limit, and returns how many.
 func (p *budget) dropLinks(now time.Time, h *host) int {
+	for i := slices.IndexFunc(h.lookups, p.isForStoppedLink); i >= 0; i = slices.IndexFunc(h.lookups, p.isForStoppedLink) {
+		p.hosts.hostChanged(now, p.permits.endLookup(takeAt(&h.lookups, i)))
+	}
 	if len(h.pages) == 0 {
 		p.hosts.takeFromFrontier(now, h, maxFailedAtOnce)
 	}

@@ -44,6 +44,9 @@ type budgetNeeds struct {
 	lender interface {
 		recallAll()
 	}
+	permits interface {
+		endLookup(t *task) *host
+	}
 	tally interface {
 		warn(code crawl.WarningCode, n int64, exampleURL string) *wire.Warning
 	}

@@ -157,6 +157,8 @@ func (h *hasher) decide(l link, v verdict) (a admission, adds bool) {
 		return a, false
 	}
 	switch {
+	case l.isAddedSeed() && v&wasDropped != 0: // It takes the way of an embed, so that the two meet.
+		a.onward = new(nextKey(l.entry(), true))
 	case rank.IsMark() && v&wasEmbedded != 0: // The seen-set does not say which page embeds it.
 		a.onward = new(nextKey(l.entry().AtRank(l.from.RankOf(crawl.HopEmbed)), l.kind == dropped))
 	case rank.IsEmbed() && v&(wasDropped|wasStopped) != 0 && v&wasEmbedded == 0:

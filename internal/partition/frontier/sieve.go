@@ -191,7 +191,7 @@ func (f *findings) hear(p probe, has crawl.Rank) (enough bool) {
 	}
 	v := &f.verdicts[p.position]
 	*v = v.with(has, p.rank, f.mindDepth)
-	return v.settles(p.rank)
+	return v.settles(p.rank) && p.rank != crawl.RankSeed // An added seed must also hear whether its URL was dropped.
 }
 
 // check gives each link of the batch its verdict.

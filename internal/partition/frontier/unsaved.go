@@ -49,8 +49,8 @@ func (f *Frontier) BringBack(n int) (moved int) {
 	return moved
 }
 
-// Dropped notes a link that a rule has failed which exempts embeds. Its URL is queued again as an embed,
-// once, if any page has embedded it or ever does.
+// Dropped notes a link that a rule has failed which exempts embeds. Its URL is queued again,
+// once, if any page has embedded it or ever does, or if a user adds it as a seed.
 func (f *Frontier) Dropped(e crawl.Entry) { f.locked(func() { f.mark(dropped, e) }) }
 
 // Stop is PutOff for a link whose URL is to be fetched meanwhile if any page embeds it. The link then has it read again as a page.
