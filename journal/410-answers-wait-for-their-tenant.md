@@ -9,7 +9,7 @@ Each transaction of a user leaves one note for each tenant whose things it write
 
 - A route that says nothing waits for everything.
 - A write of a kind that says nothing holds up the narrowed routes too.
-- A change by the operator that names no tenant holds up every tenant.
+- Such a write by the operator holds up every tenant, unless another write of its transaction names one.
 
 One key for each tenant would be simpler, but a tenant's changes would then conflict in the ledger's batches. So a note still lies under a key that its change writes.
 Notes also still list subjects, since statuses, downloads and replay must go on while the store is full, and a user empties it by deleting crawls.

@@ -32,7 +32,7 @@ func collectionDownloadCommand() *cobra.Command {
 		if err == nil {
 			_, err = c.Collection(cmd.Context(), args[0]) // fail soon, and before making a file
 		}
-		if err == nil {
+		if err == nil || client.HasResult(err) { // The download waits for fewer changes than that read.
 			c, err = job.connect(followTimeout)
 		}
 		if err != nil {

@@ -131,3 +131,19 @@ func TestALaterRunContinuesAPartUnlessItIsDamagedOrOutdated(t *testing.T) {
 		os.Remove(filepath.Join(sh.dir, "a.wacz"))
 	}
 }
+
+func TestACollectionIsDownloadedWhileAnotherChangeIsUnconfirmed(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/collections/news" {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			fmt.Fprintf(w, `{"type": %q, "result": {"name": "news"}}`, api.ProblemUnconfirmed)
+		} else {
+			fmt.Fprint(w, "the archive")
+		}
+	}))
+	defer server.Close()
+	if printed, _ := newShell(t, "FAIRSHARE_URL="+server.URL, "FAIRSHARE_TOKEN=token").run(0, "collection", "download", "news", "-o", "-"); printed != "the archive" {
+		t.Errorf("it printed %q", printed)
+	}
+}

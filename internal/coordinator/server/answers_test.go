@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http/httptest"
+	"path"
 	"reflect"
 	"regexp"
 	"slices"
@@ -88,6 +89,9 @@ func everyChange() []step {
 		{route: "create-import", call: `POST /v1/imports {"collection": "c{n}", "wasapi": "http://a.test/other"}`},
 		{route: "delete-import", call: "DELETE /v1/imports/{import}"},
 		{route: "create-seed-list", call: "POST /v1/seed-lists http://b.test/"},
+		{route: "create-seed-list", who: "operator", key: ownOfTheOperator, call: "POST /v1/seed-lists http://b.test/"},
+		{route: "create-crawl", who: "operator", key: ownOfTheOperator, call: "POST /v1/crawls " + someCrawl},
+		{route: "create-token", who: "operator", key: ownOfTheOperator, call: `POST /v1/tokens {"name": "Ops{n}", "role": "reader"}`},
 		{route: "delete-seed-list", call: "DELETE /v1/seed-lists/{list}"},
 		{route: "create-schedule", call: "POST /v1/schedules " + yearly},
 		{route: "create-schedule", call: `POST /v1/schedules {"cron": "@yearly", "crawl": {"seeds": [` + many + `]}}`},
@@ -122,7 +126,7 @@ func everyChange() []step {
 	}
 }
 
-const lastOfTheTenant = "rotate-token"
+const lastOfTheTenant, ownOfTheOperator = "rotate-token", "it concerns no tenant"
 
 // needsTheWeb lists the changes that need a provider's answer, or a site's. They write the same kinds of key as
 // delete-sign-in, create-token, delete-token and create-crawl. TestACrawlDoesNotListARetryThatTheStoreLacks has what a retry adds.
@@ -288,8 +292,10 @@ func (o *outage) tryAgainst(change step, f furnishing, repeats []step) {
 	o.failPuts(store.LedgerPrefix)
 	if got := o.take(change); got.status != 503 || got.body.(map[string]any)["type"] != api.ProblemUnconfirmed {
 		o.Fatalf("the change got %v", got)
+	} else if made, _ := got.body.(map[string]any)["instance"].(string); made != "" {
+		o.wantUnseen(routes, path.Base(made))
 	}
-	isTheLibrarys := !strings.Contains(change.route, "-host") && change.route != "create-tenant"
+	isTheLibrarys := !strings.Contains(change.route, "-host") && change.route != "create-tenant" && change.key != ownOfTheOperator
 	for _, s := range reads {
 		switch got := o.take(s); {
 		case s.route == "get-usage" && got.status == 503: // It also shows commits, so it waits for all that the ledger has.
@@ -310,6 +316,20 @@ func (o *outage) tryAgainst(change step, f furnishing, repeats []step) {
 	for _, s := range repeats {
 		time.Sleep(time.Second / 10)
 		o.checkRepeat(s, before[s], change)
+	}
+}
+
+// wantUnseen tries each read on the thing that an unconfirmed change has made, whatever its kind.
+func (o *outage) wantUnseen(routes []step, made string) {
+	thing := regexp.MustCompile(`\{(running|import|schedule|block|webhook)\}|c\{n\}`)
+	for _, s := range routes {
+		if thing.MatchString(s.call) {
+			s.call = thing.ReplaceAllString(s.call, made)
+			if got := o.take(s); got.status/100 == 2 {
+				o.Errorf("%s got %d", s.call, got.status)
+			}
+			time.Sleep(time.Second / 10)
+		}
 	}
 }
 
@@ -463,6 +483,23 @@ func TestATableIsWholeAlthoughARestoreHasUndoneItsFirstSteps(t *testing.T) {
 		if got := <-imported; got.status != 200 || sites() != 3000 {
 			t.Errorf("the collection has %d sites after %.200s", sites(), fmt.Sprint(got))
 		}
+	})
+}
+
+func TestATableThatBeginsAgainRemovesNoSiteThatWasAddedMeanwhile(t *testing.T) {
+	simulateWithoutWorker(t, func(o *outage) {
+		o.want(201, "library", "POST /v1/collections", `{"name": "c"}`)
+		imported := make(chan reply)
+		o.client.SetFaults(ledgertest.Faults{Delay: 200 * time.Millisecond})
+		go func() { imported <- o.take(tableOf(6000)) }()
+		time.Sleep(2 * time.Second)
+		site := o.want(201, "library", "POST /v1/collections/c/sites", `{"url": "http://colleague.test/"}`)["id"].(string)
+		o.kv.Bootstrap(o.kv.Disk())
+		if got := <-imported; got.status != 503 {
+			t.Errorf("the table got %.200s", fmt.Sprint(got))
+		}
+		time.Sleep(10 * time.Second)
+		o.want(200, "library", "GET /v1/collections/c/sites/"+site, "")
 	})
 }
 

@@ -335,7 +335,9 @@ func alteredByRecord(s *State, w write) Shown {
 		return Shown{}
 	}
 	altered := shownOf(cmp.Or(record.Tenant, old.GetTenant()), Subject{TopicCrawls, w.name})
-	if old != nil && !w.Delete && !bytes.Equal(record.Spec, old.Spec) {
+	if old == nil {
+		altered.Subjects = append(altered.Subjects, Subject{TopicSubmissions, w.name})
+	} else if !w.Delete && !bytes.Equal(record.Spec, old.Spec) {
 		altered.Subjects = append(altered.Subjects, Subject{TopicNames, ""})
 	}
 	for _, id := range slices.Compact([]string{record.Collection, old.GetCollection()}) {

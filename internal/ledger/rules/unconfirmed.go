@@ -26,7 +26,8 @@ type Topic string
 const (
 	TopicAccess      Topic = "access"      // who may see what: tokens, blocks, releases, and the access of collections
 	TopicCrawls      Topic = "crawls"      // their states, settings and labels, by id
-	TopicArchives    Topic = "archives"    // whether a crawl exists and so can be downloaded, by its id
+	TopicSubmissions Topic = "submissions" // which crawls have been made, by id
+	TopicArchives    Topic = "archives"    // whether a crawl still exists and so can be downloaded, by its id
 	TopicNames       Topic = "names"       // of crawls, which the list of sealed files shows
 	TopicCollections Topic = "collections" // by name
 	TopicPublic      Topic = "public"      // which captures a tenant lets the public see
@@ -133,11 +134,11 @@ func (s *State) AsUsersChange(t *Tx, owner string, decide func() error) error {
 		notes[altered.Tenant].add(altered.Subjects...)
 	}
 	switch {
-	case owner == "" || notes[owner] != nil:
-	case owner != OperatorTenant:
-		notes[owner], keys[owner] = &Shown{Tenant: owner}, writes[0].Key
-	case len(notes) == 0: // Nothing says whom the operator's change affects.
+	case owner == "" || notes[owner] != nil || owner == OperatorTenant && len(notes) > 0:
+	case owner == OperatorTenant && len(unnamed.Subjects) > 0: // Nothing says whom the operator's change affects.
 		notes[""], keys[""] = new(Shown), writes[0].Key
+	default:
+		notes[owner], keys[owner] = &Shown{Tenant: owner}, writes[0].Key
 	}
 	for _, tenant := range slices.Sorted(maps.Keys(notes)) {
 		notes[tenant].add(unnamed.Subjects...)

@@ -29,7 +29,9 @@ func (p *partial) MarshalJSON() ([]byte, error) { return json.Marshal(p.members)
 func lastingMembers(body any) []string {
 	names := []string{"id", "tenant", "created_at", "created_by"}
 	switch body.(type) {
-	case api.Collection, api.Tenant:
+	case api.Collection: // Another may have taken its name.
+		return []string{"name", "tenant"}
+	case api.Tenant:
 		return append(names, "name")
 	case api.HostPolicy:
 		return append(names, "host")

@@ -37,7 +37,7 @@ func (n Narrowing) subjects(name string) []rules.Subject {
 	case OneCrawl:
 		return []rules.Subject{access, {Topic: rules.TopicCrawls, Name: name}}
 	case OneArchive:
-		return []rules.Subject{access, {Topic: rules.TopicArchives, Name: name}}
+		return []rules.Subject{access, {Topic: rules.TopicArchives, Name: name}, {Topic: rules.TopicSubmissions, Name: name}}
 	case SealedFiles:
 		return []rules.Subject{access, {Topic: rules.TopicArchives}, {Topic: rules.TopicNames}}
 	case OneCollection:

@@ -5,6 +5,7 @@ package sites
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -114,27 +115,47 @@ func (s *Service) importSites(ctx context.Context, caller httpapi.Caller, in *Ta
 	} else if len(text) > site.MaxTableBytes {
 		return nil, httpapi.Invalid("body", "%v", site.ErrTableTooLarge)
 	}
-	answer, err := s.Import(ctx, caller, in.CollectionPath, in.SiteImportQuery, text)
-	for errors.Is(err, ledger.ErrBootstrapped) { // The new raft group may lack some of the steps so far. Comparing the table anew finds them.
-		if err = s.cfg.Ledger.Begin(ctx, caller.Call); err == nil {
-			_, err = s.Import(ctx, caller, in.CollectionPath, in.SiteImportQuery, text) // It would count the steps that are left as unchanged.
-		}
-	}
-	return httpapi.ReplyWith(answer, err)
+	return httpapi.ReplyWith(s.Import(ctx, caller, in.CollectionPath, in.SiteImportQuery, text))
 }
 
 // Import makes a collection's sites those of a table. Once it has succeeded, a call with the same Caller.Key and table changes nothing.
 func (s *Service) Import(ctx context.Context, caller httpapi.Caller, path httpapi.CollectionPath, q api.SiteImportQuery, text []byte) (api.SiteImport, error) {
-	c, err := s.cfg.Owned.Collection(ctx, caller, path)
+	key := caller.Asking(fmt.Sprintf("%s %x", q.Others, sha256.Sum256(text))).Key
+	first, err := s.planImport(ctx, caller, path, q, text, key)
 	if err != nil {
 		return api.SiteImport{}, err
+	} else if first == nil {
+		return api.SiteImport{Changes: []api.SiteChange{}, Notes: []string{"An earlier try with this Idempotency-Key has imported the table."}}, nil
+	} else if q.Preview {
+		return first.answer, nil
 	}
-	key := caller.Asking(fmt.Sprintf("%s %x", q.Others, sha256.Sum256(text))).Key
+	// After a bootstrap the ledger may lack some of the steps so far. Comparing the table anew finds them.
+	for err = first.store(ctx, key); errors.Is(err, ledger.ErrBootstrapped); {
+		if err := s.cfg.Ledger.Begin(ctx, caller.Call); err != nil {
+			return first.answer, err
+		}
+		rest, failure := s.planImport(ctx, caller, path, q, text, key)
+		if failure == nil && rest == nil {
+			return first.answer, nil
+		} else if failure != nil || !rest.isPartOf(first) { // Someone else has changed the sites, and the answer would not say what this call did.
+			break
+		}
+		err = rest.store(ctx, key)
+	}
+	return first.answer, err
+}
+
+// planImport returns nil if an earlier try with the key has imported the table.
+func (s *Service) planImport(ctx context.Context, caller httpapi.Caller, path httpapi.CollectionPath, q api.SiteImportQuery, text []byte, key string) (*importPlan, error) {
+	c, err := s.cfg.Owned.Collection(ctx, caller, path)
+	if err != nil {
+		return nil, err
+	}
 	if !q.Preview {
 		if ledger.SitesOfKey(s.cfg.Ledger, caller.Call, c.Record, key) != "" {
-			return api.SiteImport{Changes: []api.SiteChange{}, Notes: []string{"An earlier try with this Idempotency-Key has imported the table."}}, nil
+			return nil, nil
 		} else if c.Record, err = s.changeable(ctx, caller, path); err != nil {
-			return api.SiteImport{}, err
+			return nil, err
 		}
 	}
 	p := &importPlan{Service: s, caller: caller, in: c.Record, listed: map[string]bool{}, checked: map[string]bool{}, paid: time.Now(), watch: editWatch(c.Record)}
@@ -152,10 +173,7 @@ func (s *Service) Import(ctx context.Context, caller httpapi.Caller, path httpap
 		growth := rules.GrowthOf(p.changes)
 		err = ledger.View(s.cfg.Ledger, func(sites *rules.Sites) error { return sites.CheckRoom(c.Record, growth) })
 	}
-	if err == nil && !q.Preview {
-		err = p.store(ctx, key)
-	}
-	return p.answer, err
+	return p, err
 }
 
 // An importPlan has the differences between a table and a collection's sites.
@@ -170,6 +188,19 @@ type importPlan struct {
 	changes []rules.SiteChange
 	watch   *watchEdit // A site whose scope changes takes its rule along.
 	answer  api.SiteImport
+}
+
+// isPartOf reports whether another plan has all of this one's changes.
+func (p *importPlan) isPartOf(other *importPlan) bool {
+	urlOf := func(c rules.SiteChange) string { return cmp.Or(c.New.GetUrl(), c.Old.GetUrl()) }
+	planned := make(map[string]rules.SiteChange, len(other.changes))
+	for _, c := range other.changes {
+		planned[urlOf(c)] = c
+	}
+	return !slices.ContainsFunc(p.changes, func(c rules.SiteChange) bool {
+		same := planned[urlOf(c)]
+		return !proto.Equal(c.Old, same.Old) || !proto.Equal(c.New, same.New)
+	})
 }
 
 // pay has the tenant pay for the work so far, and waits if it has had more than its part.
