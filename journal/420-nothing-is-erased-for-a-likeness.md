@@ -53,10 +53,10 @@ Each asserted that pruning or deleting erases a copy. `pruneRuns`, which most of
 | `TestKeepDaysTakesTheCopiesOfAnEditionThatScriptsBuilt` | `TestKeepDaysLeavesTheCopiesOfAnEditionThatScriptsBuilt` |
 | `TestASearchHasTheDatesOfJustTheCapturesThatKeepDaysHasLeft` | `TestASearchHasTheDatesOfAllCapturesOfPrunedRuns` |
 | `TestACrawlLendsNoOriginalThatAnotherInTheCollectionHas` | `TestADeletedCrawlKeepsAnOriginalAlthoughAnotherHasACopy` |
-| `TestAThinnedFileHasTheRequestOfAPOST` | `TestAPrunedRunsFileHasTheRequestOfAPOST` |
+| `TestAThinnedFileHasTheRequestOfAPOST` | the same, with a deleted crawl's embeds, and `TestAPrunedRunsFileHasTheRequestOfAPOST` |
 | `TestAPrunedRunIsErasedOnlyOnceASnapshotHasTheRunThatRepeatsIt` | `TestARunThatKeepDaysDeletesIsErasedOnlyOnceASnapshotHasThat`, outside a collection |
 | `TestAFullStoreErasesNoPrunedRunThatARestoreCouldBringBack`, `TestARepeatedImportPassesOverWhatKeepDaysHasCutFromAFileThatItHas` | the same, outside a collection |
-| `TestAListingThatIsPutBackIsUsedAgain` | the same, with a deleted crawl's embeds |
+| `TestAListingThatIsPutBackIsUsedAgain` | the same, in `archive/export`. `TestADeletedCrawlsEmbedsReplayWhileItsListingIsLost` has the cluster's side |
 | `TestKeepDaysLeavesTheEditionsThatDifferOnlyInAScriptsPicture`, `TestKeepDaysTakesNoPublicCaptureInFavourOfABlockedOne`, `TestALinkToAPrunedCaptureShowsTheSameVersion`, `TestKeepDaysMakesNoChangeAndLosesNone`, `TestWhatScriptsBuiltStaysWithAPageThatKeepDaysHasLeft`, `TestOutletsAreWatchedThroughCrashesAndEachArticleIsSavedOnceAndWhole` | they count all captures, and not the survivors |
 | `TestKeepDaysKeepsAnArticleThatWasFirstFoundAsAnEmbed`, `TestKeepDaysKeepsTheEmbedThatALaterRunFetchedForAnArticle` | they wait for the list of pruned runs, and not for a capture to go |
 | `TestABackupGetsWhatKeepDaysHasLeftAndNoRecordTwice` | it no longer waits for thinning |

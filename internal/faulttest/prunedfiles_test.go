@@ -211,6 +211,25 @@ func TestDamageToALentEmbedShowsOnTheRunThatBorrowsIt(t *testing.T) {
 	})
 }
 
+func TestAThinnedFileHasTheRequestOfAPOST(t *testing.T) {
+	t.Parallel()
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		n.startRenderer()
+		const script = `<script src="/app.js"></script>`
+		o := n.open(outlet{special: map[string][2]string{"/": {"text/html", "<a href=/posting>Article</a>" + filler("home", 5000)}, "/posting": {"text/html", script}}})
+		first := n.crawl(o, onlyNew+`, "render": "all"`)
+		n.crawl(o, `"only_new": {"pages_s": 0}, "render": "all"`)
+		n.wantAskedFor(o, "/query", false)
+		n.delete(first)
+		n.awaitThinned(first)
+		n.as("operator", func() {
+			if warc := gunzipped([]byte(strings.Join(n.backUp("?crawl="+first.ID), ""))); !strings.Contains(warc, "\r\n\r\narticle=7") {
+				n.Errorf("it lacks that, and names the URL %d times", strings.Count(warc, "/query"))
+			}
+		})
+	})
+}
+
 func TestAPrunedRunsFileHasTheRequestOfAPOST(t *testing.T) {
 	t.Parallel()
 	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {

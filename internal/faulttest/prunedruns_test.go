@@ -121,7 +121,7 @@ func TestAPrunedRunThatIsMovedStaysWithheld(t *testing.T) {
 		n.move(api.Crawl{ID: n.threePrunedRuns(o, signedIn)[0]}, "renamed")
 		n.shown = "renamed"
 		for range 2 {
-			if n.wantCaptures(o.url("/story/3"), 1); n.publicBodies(o.url("/story/3")) != "" {
+			if n.wantCaptures(o.url("/story/3"), 1); strings.Contains(n.publicBodies(o.url("/story/3")), "/img/3-1.jpg") {
 				n.Error("a signed-in run is public")
 			}
 			time.Sleep(20 * time.Minute)

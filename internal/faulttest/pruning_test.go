@@ -17,9 +17,18 @@ import (
 )
 
 // publicBodies returns what the public gets for each capture of a URL.
-func (n *newsroom) publicBodies(url string) (all string) {
+func (n *newsroom) publicBodies(url string) string {
+	return n.publicBodiesAt(url, n.captures(url))
+}
+
+// exactBodies is publicBodies by exact links, for which replay prefers no other capture.
+func (n *newsroom) exactBodies(url string) string {
 	listed := n.ask(&n.public, "GET /library/"+n.shown+"/cdx?fl=exact_timestamp&filter==status:200&url="+url, "").Body.String()
-	for _, timestamp := range regexp.MustCompile(`\d{23}`).FindAllString(listed, -1) {
+	return n.publicBodiesAt(url, regexp.MustCompile(`\d{23}`).FindAllString(listed, -1))
+}
+
+func (n *newsroom) publicBodiesAt(url string, timestamps []string) (all string) {
+	for _, timestamp := range timestamps {
 		all += n.ask(&n.public, "GET /library/"+n.shown+"/"+timestamp+"id_/"+url, "").Body.String()
 	}
 	return all
@@ -74,7 +83,7 @@ func TestKeepDaysNeedNotRecogniseABadPage(t *testing.T) {
 						})
 					}
 					n.pruneRuns(o, `"name": "weekly"`, changes...)
-					if got := strings.Count(n.publicBodies(o.url(path)), "</title>"+story); got != strings.Count(fmt.Sprint(c.versions), "</title>"+story) {
+					if got := strings.Count(n.exactBodies(o.url(path)), "</title>"+story); got != strings.Count(fmt.Sprint(c.versions), "</title>"+story) {
 						n.Errorf("%d real captures are left", got)
 					}
 				})
@@ -407,9 +416,11 @@ func TestKeepDaysTakesNoRepeatIfItIsShorterThanTheTimeBetweenRuns(t *testing.T) 
 				n.Errorf("%d runs have fetched the article", o.asked["/story/3"])
 			}
 		})
-		n.wantCaptures(o.url("/story/3"), 3)
-		for _, timestamp := range n.captures(o.url("/story/3")) {
-			n.replay(o, timestamp, "/story/3")
+		for _, path := range stories(1, 3) {
+			n.wantCaptures(o.url(path), 3)
+			for _, timestamp := range n.captures(o.url(path)) {
+				n.replay(o, timestamp, path)
+			}
 		}
 	})
 }

@@ -151,7 +151,7 @@ func TestARunThatKeepDaysDeletesIsErasedOnlyOnceASnapshotHasThat(t *testing.T) {
 	})
 }
 
-func TestAListingThatIsPutBackIsUsedAgain(t *testing.T) {
+func TestADeletedCrawlsEmbedsReplayWhileItsListingIsLost(t *testing.T) {
 	t.Parallel()
 	whenRetired(t, func(n *newsroom) {
 		o := n.open(smallOutlet())
