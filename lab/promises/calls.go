@@ -198,8 +198,8 @@ func (c crawlJSON) view() View {
 
 func readCrawl(x *exchange) {
 	if c := (crawlJSON{}); x.decode(&c) {
-		if x.Crawl = c.ID; !c.Partial || x.Method == "GET" {
-			x.Crawls = []View{c.view()}
+		if x.Crawl = c.ID; !c.Partial || x.Method == "GET" || c.State != "" || c.Progress.Saved > 0 {
+			x.Crawls = []View{c.view()} // Whatever state an answer shows is judged.
 		}
 	}
 }

@@ -132,8 +132,12 @@ func (s *Service) unended(ctx context.Context, caller httpapi.Caller, id string)
 func (s *Service) change(ctx context.Context, caller httpapi.Caller, id string, do write) (api.Crawl, error) {
 	finder := caller
 	finder.Consistency = caller.Consistency.OrUnshown()
-	if ended, err := s.unended(ctx, finder, id); errors.Is(err, ledger.ErrConflict) && caller.Call.IsRepeat() {
-		return s.describe(ended), s.awaitStop(ctx, s.describe(ended))
+	if _, err := s.unended(ctx, finder, id); errors.Is(err, ledger.ErrConflict) && caller.Call.IsRepeat() {
+		ended, err := s.Crawl(ctx, caller, id) // What finder has found may have counts that the store lacks.
+		if err != nil {
+			return ended, err
+		}
+		return ended, s.awaitStop(ctx, ended)
 	} else if err != nil {
 		return api.Crawl{}, err
 	}
