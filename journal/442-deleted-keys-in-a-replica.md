@@ -15,6 +15,7 @@ Three kinds of key are written again and again under new names: batons, the cata
 An era's first baton is its name, so beginning one takes one write. A take-over begins an era.
 
 Format 14's folder may be too full to list. Its owner lists only from the baton that it holds, and a take-over only the last hour. The first renewal leaves one more baton there, which shuts out a copy that still runs format 14.
+We first stopped looking there once an era had begun, and so missed a take-over by that release (bug [5183](bugs/5183-take-over-by-format-14-is-unseen.md)).
 
 `TestNoFaultCostsAnOwnerItsBaton` asked for exactly two objects right after a take-over. It now asks for two after the heir's next renewal, beside the one in format 14's folder.
 

@@ -125,10 +125,10 @@ func (b *Baton) named(ctx context.Context) (all []named, _ error) {
 	eras, err := namesIn(ctx, b.Shared, erasPrefix, "")
 	if err != nil {
 		return nil, err
-	} else if len(eras) == 0 {
-		return b.namedEarlier(ctx)
 	}
+	newest := ""
 	for _, era := range eras {
+		newest = era
 		later, err := namesIn(ctx, b.Shared, batonsPrefix+era+"/", era)
 		if err != nil {
 			return nil, err
@@ -137,7 +137,8 @@ func (b *Baton) named(ctx context.Context) (all []named, _ error) {
 			all = append(all, named{era, name})
 		}
 	}
-	return all, nil
+	earlier, err := b.namedEarlier(ctx, newest)
+	return append(all, earlier...), err
 }
 
 // namesIn returns the names in a folder that sort above one, without the folder's own.

@@ -142,3 +142,27 @@ func TestABatonOfFormat14IsFoundAmongDeletedKeys(t *testing.T) {
 		})
 	}
 }
+
+func TestATakeOverByFormat14ShutsOutAnUpgradedCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shared := storetest.New()
+		upgraded := store.Baton{Home: storetest.New(), Shared: shared, Use: store.AsReplica}
+		heir := store.Baton{Home: storetest.New(), Shared: shared, Use: store.AsReplica}
+		for range 5 {
+			if err := upgraded.Renew(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(5 * time.Hour)
+		}
+		name := fmt.Sprintf("%016x-A", time.Now().Unix()+60)
+		put(t, heir.Home, "mark/baton/"+name, nil)
+		put(t, shared, "serves/baton/"+name, nil)
+		for range 3 {
+			if err := upgraded.Renew(t.Context()); !errors.Is(err, store.ErrNotOwner) {
+				t.Errorf("the former owner's renewal gives %v", err)
+			} else if err := heir.Renew(t.Context()); err != nil {
+				t.Errorf("after its own upgrade, the heir's renewal gives %v", err)
+			}
+		}
+	})
+}

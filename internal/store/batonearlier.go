@@ -11,13 +11,14 @@ import (
 
 const earlierPrefix = sharedPrefix + "baton/"
 
-// namedEarlier is named for a shared store that has no era yet.
-func (b *Baton) namedEarlier(ctx context.Context) (all []named, _ error) {
+// namedEarlier returns the batons of those formats that are newer than an era, or than none.
+// An operator may have gone back to such a release, and have taken the shared store over with it.
+func (b *Baton) namedEarlier(ctx context.Context, era string) (all []named, _ error) {
 	after, err := b.startOfEarlier(ctx)
 	if err != nil {
 		return nil, err
 	}
-	names, err := namesIn(ctx, b.Shared, earlierPrefix, after)
+	names, err := namesIn(ctx, b.Shared, earlierPrefix, max(after, era))
 	for _, name := range names {
 		all = append(all, named{name: name})
 	}
