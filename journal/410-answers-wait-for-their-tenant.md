@@ -38,6 +38,21 @@ A tenant without an unconfirmed change notices nothing new. After one such chang
 - repeat its confirmed calls;
 - read everything else in the `result` of a 503, after 0.4 to 4 s. Tables and feeds have no `result`.
 
+## What it costs on a sound store
+Three coordinators, one worker and a bucket in memory ran on four cores of a machine that other tests shared. ecf4331f and the new code ran in turn, three times each.
+A run timed 200 calls of each read, one after another, and 60 submissions. The busy tenant changed a collection's title about eight times a second. Each cell has the median of the three p50s, and the range of the p99s, in milliseconds.
+
+| | ecf4331f | new |
+|---|---|---|
+| status, idle tenant | 10.6, 19.5 to 22.2 | 10.6, 15.8 to 19.0 |
+| list of 20 crawls, idle tenant | 10.6, 15.0 to 17.2 | 10.6, 16.6 to 18.6 |
+| status, busy tenant | 10.6, 17.2 to 22.5 | 10.7, 14.9 to 20.5 |
+| list, busy tenant | 10.6, 20.3 to 23.8 | 10.6, 21.8 to 22.7 |
+| from a submission to the site's first request | 6.1, 20.1 to 32.4 | 3.9, 8.8 to 12.0 |
+| from a submission to its 201 | 20.8, 31.2 to 52.0 | 20.7, 24.4 to 26.7 |
+
+No cost shows. Nothing here explains the quicker start, and the new program had other changes too. This store answers in about a millisecond. With a distant one, a list that follows a change of its tenant waits for up to two of the backup's uploads, which was not measured.
+
 ## Tests that were replaced
 - `TestAReadWaitsForTheChangesThatItShowsAndForNoOthers` demanded 200 for the tenant's unrelated lists. `TestAReadWaitsForItsTenantsChangesAndForNoOthers` demands the 503 there, and for another crawl's status after a change of access.
 - `TestALaterChangeOfATenantDoesNotHideThatOfItsLimits` used a new token as the change that no status waits for. It now uses an empty patch.
