@@ -1,7 +1,7 @@
 package ledger
 
 // If both copies of one of the ledger's objects in the store are lost, a restore must give up all changes from there on,
-// as far back as the last snapshot. So garbage is deleted only once a snapshot has the change that made it garbage.
+// as far back as the snapshot before the last. So garbage is deleted only once that one has the change that made it garbage.
 
 import (
 	"github.com/harborlight/fairshare/internal/ledger/rules"

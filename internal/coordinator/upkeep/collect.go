@@ -116,7 +116,7 @@ func (c *Collector) Collect(ctx context.Context) error {
 	return err
 }
 
-// followFirmTrails keeps what the collector knows behind the ledger's last snapshot, so that every later state finds its objects.
+// followFirmTrails keeps what the collector knows behind the ledger's snapshot before the last, so that every later state finds its objects.
 func (c *Collector) followFirmTrails() {
 	c.held.changes = 0
 	for len(c.trails) > 0 && ledger.Ask(c.cfg.Ledger, (*rules.Backup).IsFirm, c.trails[0].end) {

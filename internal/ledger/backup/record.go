@@ -37,8 +37,8 @@ const (
 	compactInterval = 7500 * time.Millisecond
 	// verifyInterval is how often it also reads all that a restore would need.
 	verifyInterval = 5 * time.Minute
-	// firmInterval is how old the last snapshot may get, since garbage waits for the next.
-	firmInterval = 5 * time.Minute
+	// firmInterval is how old the last snapshot may get, since garbage waits for the next two.
+	firmInterval = 5 * time.Minute / 2
 	// requestBytes is how many bytes take about as long to read as one more object does.
 	requestBytes = 16 << 10
 	// marksPerTxn bounds the marks that one announcement drops.
@@ -289,12 +289,12 @@ func (r *recorder) compact(ctx context.Context) error {
 	r.verified = time.Now()
 	known := append(slices.Clone(all), stored)
 	isUnfit := func(o object) bool { return isStale(o) || o.isAbandoned(known) }
-	secondCopy, err := r.objects.makeSecondCopy(ctx, slices.DeleteFunc(dataOf(current.epoch(), all), isUnfit), current.Witnessed)
+	secondCopy, firm, err := r.objects.makeSecondCopy(ctx, slices.DeleteFunc(dataOf(current.epoch(), all), isUnfit), current.Witnessed)
 	if err != nil {
 		r.compacted = 0 // This snapshot can be the next one's second copy.
 	} else {
 		r.mu.Lock()
-		r.noteFirmLocked(current.Witnessed)
+		r.noteFirmLocked(firm)
 		r.mu.Unlock()
 	}
 	return r.objects.deleteIf(ctx, all, func(o object) bool {

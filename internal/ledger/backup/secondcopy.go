@@ -36,17 +36,18 @@ func chainTo(data []object, revision int64) ([]object, error) {
 }
 
 // makeSecondCopy takes one epoch's objects from before a new snapshot, and returns the names of those to keep.
-func (s objects) makeSecondCopy(ctx context.Context, data []object, backedUp int64) (map[string]bool, error) {
+// It also returns the revision of the snapshot among those, which is the earliest that a restore may have to go back to.
+func (s objects) makeSecondCopy(ctx context.Context, data []object, backedUp int64) (_ map[string]bool, firm int64, _ error) {
 	isRecent := func(o object) bool { return o.kind == kindChanges && o.to > backedUp }
 	picked, err := chainTo(slices.DeleteFunc(slices.Clone(data), isRecent), backedUp)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if len(picked) > 2 {
 		if joined, err := s.join(ctx, picked[1:]); err == nil {
 			picked = []object{picked[0], joined}
 		} else if isLost(err) {
-			return nil, err
+			return nil, 0, err
 		}
 	}
 	kept := map[string]bool{}
@@ -56,7 +57,7 @@ func (s objects) makeSecondCopy(ctx context.Context, data []object, backedUp int
 	for _, o := range picked {
 		kept[o.name()] = true
 	}
-	return kept, nil
+	return kept, picked[0].to, nil
 }
 
 // join stores changes that follow each other as one object.

@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -55,6 +56,24 @@ func TestGarbageWaitsForASnapshotWhichIsNeverLongInComing(t *testing.T) {
 		}
 		if probation.Passed(l, []string{"garbage", "new"})["new"] {
 			s.Error("new garbage has passed at once")
+		}
+	})
+}
+
+func TestGarbageStaysWhileTheSnapshotBeforeTheLastNeedsIt(t *testing.T) {
+	simulate(t, func(s *set) {
+		l, h := s.members[0].Ledger, s.submit()
+		s.saveMany(h, 200)
+		var probation ledger.Probation
+		replaced := l.Mark().Revision
+		for !probation.Passed(l, []string{"garbage"})["garbage"] {
+			s.saveMany(h, 1)
+		}
+		for _, name := range s.objects(".snapshot") {
+			var to int64
+			if must(fmt.Sscanf(path.Base(name), "%d-", &to)); to < replaced {
+				t.Errorf("what was replaced at revision %d may go, although the store keeps %s", replaced, name)
+			}
 		}
 	})
 }
