@@ -24,7 +24,8 @@ After a stall of the ledger, silence counted only from the stall's end until "th
 A worker was barred only while most were well. Now one well worker is enough if the trouble is plainly the failing worker's own.
 That is a full disk, or a store that answers the leader but takes no connection from the worker. A worker that connects and is never served may be waiting at a swamped store, so it gets a minute.
 
-Asking for an upload by a well worker as proof was not built: that worker is idle if all crawls lie on the others.
+An upload by the well worker cannot serve as proof, since that worker is idle if all crawls lie on the others. At first we took it for well without any proof.
+An independent check then cut all workers off, and four crawls went to the idle one and fetched 134 pages again. So the leader now has idle workers probe the store.
 
 ## Crawls without a place
 Admission counted crawls, and placement counted partitions. Now both count partitions, as *places* (`ledger/rules/places.go`).

@@ -18,6 +18,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 const (
@@ -120,6 +121,11 @@ func TestAnUploadGetsPastManyStarvedNames(t *testing.T) {
 		}
 		bucket.SetHook(nil)
 		promptly(t, "reading it", reading(ctx, boundTo(t, bucket), aPack, "x"))
+
+		starve(bucket, false, append(starved, aPack+"!7")...)
+		soon, cancel := context.WithTimeout(ctx, starvedFor/2)
+		defer cancel()
+		knownbug.Shows(t, "4109", store.Write(soon, s, aPack, []byte("x")))
 	})
 }
 

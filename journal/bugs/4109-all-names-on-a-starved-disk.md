@@ -1,6 +1,6 @@
 # 4109. All of an object's names lie on a starved disk
 
-Status: mended
+Status: open, but 20,000 times rarer
 
 **Found by** an independent check of the known issues.
 
@@ -12,4 +12,4 @@ Status: mended
 
 **Cost.** It takes eight requests in place of four to find that such an object is absent, or to delete a seed list.
 
-**Test.** `TestSavingGoesOnWhileOneDiskOfTheStoreStarves` in `internal/faulttest` lets names fall on any disk again, and `TestAnUploadGetsPastManyStarvedNames` in `internal/store` starves the first seven.
+**Test.** `TestSavingGoesOnWhileOneDiskOfTheStoreStarves` in `internal/faulttest` lets names fall on any disk again, and `TestAnUploadGetsPastManyStarvedNames` in `internal/store` starves the first seven. With all eight it is marked as a known bug.

@@ -10,6 +10,6 @@ Status: mended
 
 **Fix.** One well worker is enough, if the failing worker's disk is full or the store answers the leader. See [401](../401-recovery-under-steady-slowness.md).
 
-**Cost.** If all workers but an idle one are cut from the store, their unsaved pages are fetched again.
+**Cost.** While most workers are cut from the store, the others probe it every 2 s.
 
 **Test.** `TestMostWorkersAreBarredIfTheirTroubleIsTheirOwn` in `internal/coordinator/health`.

@@ -54,6 +54,7 @@ type Board struct {
 	sites   []answer           // the workers' latest, as of the last judgement
 	failed  []string           // likewise, their failed hosts
 
+	mostFailAlone bool      // as of the last judgement: see MustTryStore
 	storeAnswered time.Time // when the last probe began that the store answered
 	storeWorked   time.Time // likewise, if that was prompt and most workers were served too
 }
@@ -192,6 +193,14 @@ func (b *Board) CutFromStore(now time.Time, lease string) bool {
 	return w != nil && now.Sub(b.storeWorked) < timing.SilentAfter && b.storeWorked.Sub(w.heard.Add(-w.store)) >= timing.SilentAfter
 }
 
+// MustTryStore reports whether workers should probe the store although they have nothing to store.
+// One that is idle would otherwise pass for well, and get the partitions of all that are cut off like itself.
+func (b *Board) MustTryStore() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.mostFailAlone
+}
+
 // Judge applies the rule. It must be called often, and repeats a verdict until Join has shown its effect.
 func (b *Board) Judge(now time.Time) (verdicts []Verdict) {
 	b.mu.Lock()
@@ -199,7 +208,9 @@ func (b *Board) Judge(now time.Time) (verdicts []Verdict) {
 	mostInTouch, mostCanWork := b.mostAreWell(now, (*worker).outOfTouch), b.mostAreWell(now, (*worker).cannotWork)
 	storePatience, webWorkedAt := b.storePatience(now), b.gatherSites(now)
 	inVain, anyCanWork := b.webWasTriedInVain(), b.anyCanWork(now)
+	b.mostFailAlone = false
 	for _, w := range b.workers {
+		b.mostFailAlone = b.mostFailAlone || !mostCanWork && b.failsByItself(w)
 		// An answer that another worker got well after this one's failures began counts for more than a majority.
 		webWorks := w.web > 0 && webWorkedAt.Sub(w.heard.Add(-w.web)) > timing.WellBelow
 		othersCanWork := mostCanWork && !(inVain && w.web > 0) || webWorks || anyCanWork && b.failsByItself(w)

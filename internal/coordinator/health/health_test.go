@@ -184,3 +184,22 @@ func TestMostWorkersAreBarredIfTheirTroubleIsTheirOwn(t *testing.T) {
 		}
 	}
 }
+
+func TestIdleWorkersMustTryTheStoreOnlyWhileMostAreCutFromIt(t *testing.T) {
+	var board Board
+	now := time.Unix(1e9, 0)
+	for cut := range 4 {
+		for i := range 4 {
+			usage := &wire.Usage{Lease: fmt.Sprint("w", i)}
+			if i < cut {
+				usage.StoreFailingMs, usage.StoreUnconnected = 5000, true
+			}
+			board.Join(now, &wire.LeaseRecord{Lease: &wire.Lease{Id: usage.Lease}})
+			board.Hear(now, usage)
+		}
+		board.StoreWorked(now, now)
+		if board.Judge(now); board.MustTryStore() != (cut > 2) {
+			t.Errorf("with %d of 4 workers cut off, the others must try the store: %v", cut, board.MustTryStore())
+		}
+	}
+}

@@ -96,6 +96,7 @@ func (s *Service) Report(ctx context.Context, usage *wire.Usage) (*wire.Grants, 
 	grants.Epoch, grants.YieldMs = l.term.Epoch, s.background.Left().Milliseconds()
 	grants.Answered, grants.FailedHost = site, failedHost
 	grants.CutFromStore = l.health.CutFromStore(time.Now(), usage.Lease)
+	grants.TryStore = l.health.MustTryStore()
 	for _, r := range l.renderers.live(0) {
 		grants.Renderers = append(grants.Renderers, r.Address)
 	}

@@ -82,6 +82,7 @@ func (m *Monitor) Heard(answer *wire.Grants) {
 	if answer != nil {
 		m.leader.end()
 		m.outOfTouch.Store(false)
+		m.Store.asked.Store(answer.TryStore)
 		if !answer.CutFromStore && m.Store.Failing() > timing.BarAfter/2 {
 			m.outageAt.Store(new(time.Now()))
 		}

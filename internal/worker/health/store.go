@@ -37,6 +37,7 @@ type Store struct {
 	overdue        atomic.Int32 // uploads that have been running for long
 	dialing        streak       // of probes
 	doubted        atomic.Bool
+	asked          atomic.Bool               // by the leader, to probe although nothing fails
 	fullAt         atomic.Pointer[time.Time] // when an upload last found no room
 	swampedAt      atomic.Pointer[time.Time] // or was throttled, or stood in a queue
 }
@@ -174,7 +175,7 @@ func (s *Store) run(ctx context.Context, newName func() string, log *slog.Logger
 		if s.doubted.Swap(false) || s.garbled.length() > 0 {
 			probes.Go(func() { s.Garbles(ctx, newName()) })
 		}
-		if max(s.uploads.length(), s.reads.length()) <= timing.ProbeAfter {
+		if max(s.uploads.length(), s.reads.length()) <= timing.ProbeAfter && !s.asked.Load() {
 			s.dialing.end()
 			continue
 		}
