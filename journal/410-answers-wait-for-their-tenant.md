@@ -39,7 +39,7 @@ A tenant without an unconfirmed change notices nothing new. After one such chang
 - read everything else in the `result` of a 503, after 0.4 to 4 s. Tables and feeds have no `result`.
 
 ## What it costs on a sound store
-Three coordinators, one worker and a bucket in memory ran on four cores of a machine that other tests shared. ecf4331f and the new code ran in turn, three times each.
+Three coordinators, one worker and a bucket in memory ran on four cores, which another test cluster shared. ecf4331f and the new code ran in turn, three times each.
 A run timed 200 calls of each read, one after another, and 60 submissions. The busy tenant changed a collection's title about eight times a second. Each cell has the median of the three p50s, and the range of the p99s, in milliseconds.
 
 | | ecf4331f | new |
