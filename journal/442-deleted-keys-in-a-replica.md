@@ -27,4 +27,4 @@ That needs `s3:ListBucketVersions`, as erasing does. Without it the listing is t
 New records and backlogs no longer wait for a listing of the replica (bug [4206](bugs/4206-replica-lacks-records-at-lag-zero.md)).
 
 We let ecf4331f begin a replica on MinIO, and added 432,000 deleted batons, 450,000 deleted segments and 450,000 deleted backlogs. After the upgrade, a new crawl's file was there within 2 s, and its record at the first look, after 6 s.
-The first comparison took 144 s, which showed as lag. The machine was shared. The listing's test also passes on Ceph 16. Amazon was not tried.
+The first comparison took 144 s in one run and 98 s in another, which showed as lag. The machine was shared. The listing's test also passes on Ceph 16. Amazon was not tried.

@@ -23,7 +23,7 @@ const unknownPrefix, ownerMark = "unknown/", "owned-by-"
 // unknownCrawls stands for those of deleted tenants among the crawls with which the replica is behind.
 const unknownCrawls = "unknown crawls"
 
-// ownerNote names an empty object among a crawl's receipts. An import's files do not tell whose they are, and cold ones cannot be read.
+// ownerNote names an empty object among a crawl's receipts. Cold files cannot be read, and an import that is not sealed yet names no tenant.
 func ownerNote(c ledger.Crawl) string {
 	return receiptOf(archive.Folder(c.ID)) + ownerMark + c.Record.Tenant
 }
