@@ -207,7 +207,7 @@ func adviceCases() []adviceCase {
 			settings: `"seeds": ["http://o.news.test/"]`, again: `"render": "auto"`, site: rawSite{"o.news.test/": rawAnswer(200, `<html><div id=app></div><script src="/app.js"></script>`)},
 		},
 		{
-			code: crawl.WarnNotRendered, says: "render set to all", renderer: true, goal: "http://o.news.test/data/", seeds: []string{"http://o.news.test/"},
+			code: crawl.WarnNotRendered, says: "ask the operator for more", renderer: true, goal: "http://o.news.test/data/", seeds: []string{"http://o.news.test/"},
 			settings: `"seeds": ["http://o.news.test/"], "render": "all"`, again: `"render": "all"`,
 			site: rawSite{"o.news.test/": rawPage(strings.Repeat("More words. ", 100) + `<script src="/app.js"></script>`)},
 		},
