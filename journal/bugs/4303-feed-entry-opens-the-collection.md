@@ -12,4 +12,4 @@ Status: mended
 
 **Cost.** Such a feed's entries lead nowhere. The API's feed has links to the dashboard.
 
-**Test.** `TestAFeedBelowAReplayLinkDoesNotHaveTheLink` in `internal/coordinator/public`.
+**Test.** `TestAFeedBelowAReplayLinkDoesNotHaveTheLink` in `internal/coordinator/public`. `TestAPageAsItWasServedTellsNoLiveSiteItsReplayLink` in `lab/e2e` shows that an archived page cannot send the link as a referrer, which held before too.

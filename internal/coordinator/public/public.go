@@ -134,6 +134,8 @@ func (r *request) route() error {
 	switch {
 	case r.Method != http.MethodGet && r.Method != http.MethodHead && r.Method != http.MethodPost:
 		return errMethod
+	case tenant == viewTenant:
+		return r.serveCrawlViewer(name, rest)
 	case r.cfg.Origin.isReplayingAt(r.Host) && label(r.Host) != labelOf(tenant, name):
 		return r.serveViewer(target)
 	case r.cfg.Origin.isReplayingAt(r.Host) && (l.view != replayed || !r.cfg.Origin.isLocal()):

@@ -51,15 +51,25 @@ func (r *request) needsOwnSite() bool {
 	return r.secret == "" && r.cfg.Origin.isLocal() && r.loaderURL(booth{}) != "" && !r.cfg.Origin.isReplayingAt(r.Host) && r.Header.Get("Sec-Fetch-Dest") == "document"
 }
 
+// viewersFile returns the URL of a file of the operator's ReplayWeb.page.
+func (r *request) viewersFile(name string) string {
+	viewer, _ := url.Parse(r.cfg.ViewerURL) // It was checked.
+	viewer.Path, viewer.RawQuery = strings.TrimSuffix(viewer.Path, "index.html"), ""
+	return viewer.JoinPath(name).String()
+}
+
+// serveWorker answers with the viewer's service worker, after a script of our own.
+func (r *request) serveWorker(own string) error {
+	script, _ := json.Marshal(r.viewersFile("sw.js"))
+	r.reply.Header().Set("Content-Type", "text/javascript")
+	_, err := fmt.Fprintf(r.reply, "%simportScripts(%s);\n", own, script)
+	return err
+}
+
 // serveViewer answers at the origins that replay. Each has one collection, and knows of no other.
 func (r *request) serveViewer(target string) error {
 	if r.URL.Path == workerPath && r.cfg.ViewerURL != "" {
-		viewer, _ := url.Parse(r.cfg.ViewerURL) // It was checked.
-		viewer.Path, viewer.RawQuery = strings.TrimSuffix(viewer.Path, "index.html"), ""
-		script, _ := json.Marshal(viewer.JoinPath("sw.js").String())
-		r.reply.Header().Set("Content-Type", "text/javascript")
-		_, err := fmt.Fprintf(r.reply, "%simportScripts(%s);\n", static("worker.js"), script)
-		return err
+		return r.serveWorker(static("worker.js"))
 	}
 	kind, slug, rest := splitPath(target)
 	r.tenant, r.name = namesOf(slug)

@@ -11,9 +11,16 @@ const capturesShown = 20;
 // People paste "example.org" and mean a URL.
 export const withScheme = (url) => (/^[a-z][a-z\d+.-]*:(?!\d)|^\*\./i.test(url) ? url : `https://${url}`);
 
+// viewerFor returns an address of the viewer at an origin that no other link has, if the cluster can give one. Archived scripts can read all at theirs.
+function viewerFor(me) {
+  const name = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  const canReadUs = isSecureContext || !me.public_url?.startsWith("https:");
+  return new URL(replaysCollections(me) && canReadUs ? `${me.public_url}/.view/${name}/` : me.replay_url);
+}
+
 // replayLink leads to a crawl in ReplayWeb.page, at a capture or else at its list of pages.
 async function replayLink(me, id, { url, timestamp } = {}) {
-  const viewer = new URL(me.replay_url);
+  const viewer = viewerFor(me);
   if (viewer.protocol === "https:" && !isSecureContext) {
     throw new Error(`Your browser would not let ${viewer.host} read from a cluster without HTTPS. Download the WACZ, and open it there.`);
   }
