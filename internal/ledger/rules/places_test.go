@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -94,7 +95,9 @@ func TestOneTenantsDividedCrawlsLeaveRoomForAnothers(t *testing.T) {
 	b := newBook(t, 0)
 	b.State = rules.NewState(rules.Config{Parts: 5})
 	for _, name := range []string{"large", "small"} {
-		b.do(func(s *rules.State, t *rules.Tx) { b.check(s.Accounts.CreateTenant(t, name, []byte(name), &wire.TenantLimits{})) })
+		b.do(func(s *rules.State, t *rules.Tx) {
+			b.check(s.Accounts.CreateTenant(t, name, []byte(name), &wire.TenantLimits{}))
+		})
 	}
 	b.lead(time.Second, "a", "b")
 	var ids []string
@@ -107,4 +110,38 @@ func TestOneTenantsDividedCrawlsLeaveRoomForAnothers(t *testing.T) {
 	if b.wantSettled(append(ids, small), "a", "b"); b.crawl(small).Worker == "" {
 		t.Errorf("the other tenant's crawl is %s, and has no worker", b.crawl(small).Record.State)
 	}
+}
+
+func TestWholeCrawlsDoNotKeepADividedOneQueuedForEver(t *testing.T) {
+	b := newBook(t, 0)
+	b.State = rules.NewState(rules.Config{MaxRunning: 1000, Parts: 5})
+	b.do(func(s *rules.State, t *rules.Tx) {
+		_, err := s.Workers.Renew(t, &wire.RenewRequest{Lease: &wire.Lease{Id: "a", Name: "a", Slots: 8, MaxCrawls: 8}, First: true})
+		b.check(err)
+	})
+	var whole []string
+	submitWhole := func() {
+		s := rules.Submission{ID: fmt.Sprint("whole", len(whole)), Tenant: "busy", Spec: crawl.DefaultSpec()}
+		s.Spec.Limits.MaxSlots, whole = new(1), append(whole, s.ID)
+		b.do(func(state *rules.State, t *rules.Tx) {
+			state.Admit(t, func(a *rules.Admission) {
+				_, err := a.Submit(s)
+				b.check(err)
+			})
+		})
+	}
+	for range 12 {
+		submitWhole()
+	}
+	divided := b.submit("patient")
+	for i := range 50 {
+		submitWhole()
+		b.do(func(s *rules.State, t *rules.Tx) { b.check(s.Crawls.Cancel(t, whole[i])) })
+		b.lead(rules.PulseInterval)
+	}
+	var breach error
+	if c := b.crawl(divided); c.QueuePosition > 0 {
+		breach = fmt.Errorf("50 later crawls have passed it, and it is at %d", c.QueuePosition)
+	}
+	knownbug.Shows(t, "5000", breach)
 }
