@@ -13,6 +13,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func oldPage(url string) string { return foreignRecord("response", url, "", htmlOK+"\r\npage") }
@@ -130,6 +131,7 @@ func TestAnImportWarnsOfFilesThatItsListCountsAndDoesNotName(t *testing.T) {
 		if n.awaitImport(&c, crawl.Finished); len(c.Warnings) != 1 || c.Warnings[0].Code != crawl.WarnFileUnlisted || c.Progress.Saved != 1 {
 			n.Errorf("it has saved %d, and warns %+v", c.Progress.Saved, c.Warnings)
 		}
+		knownbug.Shows(t, "5121", breachIf(len(n.captures("http://old.test/b")) == 0, "a file of the list is not imported"))
 		n.delete(c) // as the warning advises
 		n.call("POST /v1/imports", fmt.Sprintf(`{"wasapi": %q, "collection": "news"}`, o.url("/list/0?page_size=2")), &c)
 		if n.awaitImport(&c, crawl.Finished); len(c.Warnings) > 0 {

@@ -1,6 +1,7 @@
 # 5120. An import of a collection's download takes the answers to POSTs for pages
 
-Status: mended
+Status: partly mended
+Still wrong: In a download from before format 15, imported answers to POSTs pass for pages, and our own lose the bodies of their requests.
 
 **Found by** an independent check of the clients.
 
@@ -12,4 +13,4 @@ Status: mended
 
 **Cost.** About 500 bytes and the query, for each such answer.
 
-**Test.** `TestAnImportOfADownloadKnowsWhichRequestsItsCapturesAnswer` in `internal/faulttest`.
+**Test.** `TestAnImportOfADownloadKnowsWhichRequestsItsCapturesAnswer` in `internal/faulttest`. `TestAnImportOfAnOlderDownloadTakesNoImportedAnswerToAPOSTForAPage` shows what is left, and is marked as a known bug.

@@ -1,6 +1,7 @@
 # 5121. An import misses a file of its list, and says nothing
 
-Status: mended
+Status: partly mended
+Still wrong: A server that ignores `page_size` can still hide a file. The import then warns.
 
 **Found by** an independent check of the clients.
 
@@ -12,4 +13,4 @@ Status: mended
 
 **Cost.** A list that does name a file on two pages is read twice more, and warns.
 
-**Test.** `TestAnImportWarnsOfFilesThatItsListCountsAndDoesNotName` in `internal/faulttest`. `TestAFileThatATieAtAPagesEndHidesIsFoundOnShorterPages` in `internal/worker/importer`.
+**Test.** `TestAnImportWarnsOfFilesThatItsListCountsAndDoesNotName` in `internal/faulttest`. `TestAFileThatATieAtAPagesEndHidesIsFoundOnShorterPages` in `internal/worker/importer`. `TestAnImportWarnsOfFilesThatItsListCountsAndDoesNotName` shows what is left, and is marked as a known bug.

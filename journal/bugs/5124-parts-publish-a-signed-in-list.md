@@ -1,6 +1,7 @@
 # 5124. Parts and repeats publish what one import withholds
 
-Status: mended
+Status: partly mended
+Still wrong: A part that ends before its siblings have been made is public until a sibling with a sign of signing in ends. It stays public if its record has left the ledger by then. Lists that were imported before format 15 are not marked.
 
 **Found by** an independent check of the clients.
 
@@ -12,4 +13,4 @@ Status: mended
 
 **Cost.** A part's captures are public only once all parts have ended. Its record stays in the ledger until then.
 
-**Test.** `TestThePartsOfAListAreWithheldTogether` and `TestAPartThatEndedBeforeTheOtherWasMadeIsWithheldWithIt` and `TestARepeatOfAWithheldImportIsWithheld` in `internal/faulttest`.
+**Test.** `TestThePartsOfAListAreWithheldTogether` and `TestAPartThatEndedBeforeTheOtherWasMadeIsWithheldWithIt` and `TestARepeatOfAWithheldImportIsWithheld` in `internal/faulttest`. `TestAPartThatHasLeftTheLedgerIsWithheldWithALaterOne` shows what is left, and is marked as a known bug.

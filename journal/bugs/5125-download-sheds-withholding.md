@@ -1,6 +1,7 @@
 # 5125. A withheld crawl becomes public by way of its collection's download
 
-Status: mended
+Status: partly mended
+Still wrong: A download from before format 15 has no such mark, so its import is not withheld.
 
 **Found by** an independent check of the clients.
 
@@ -12,4 +13,4 @@ Status: mended
 
 **Cost.** One such capture withholds the whole import. The plan reads the record of each crawl that is older than its collection.
 
-**Test.** `TestAnImportOfADownloadIsWithheldIfThatHasAWithheldCapture` in `internal/faulttest`.
+**Test.** `TestAnImportOfADownloadIsWithheldIfThatHasAWithheldCapture` in `internal/faulttest`. `TestAnImportOfAnOlderDownloadIsWithheldIfThatHasAWithheldCapture` shows what is left, and is marked as a known bug.

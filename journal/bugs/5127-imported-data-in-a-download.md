@@ -1,6 +1,7 @@
 # 5127. The download of an imported site lacks its scripts' data
 
-Status: mended
+Status: partly mended
+Still wrong: The index of an import from before format 15 has no `Referer`, so data at a third host is missed.
 
 **Found by** an independent check of the clients.
 
@@ -12,4 +13,4 @@ Status: mended
 
 **Cost.** The plan reads the whole index of each import that has some of the site's captures.
 
-**Test.** `TestTheDownloadOfAnImportedSiteHasWhatItsScriptsLoaded` in `internal/faulttest`.
+**Test.** `TestTheDownloadOfAnImportedSiteHasWhatItsScriptsLoaded` in `internal/faulttest`. `TestTheDownloadOfASiteThatWasImportedWithoutReferersHasWhatItsScriptsLoaded` shows what is left, and is marked as a known bug.
