@@ -209,3 +209,37 @@ func TestAnImportLeavesAWorkerThatHasLostTheWeb(t *testing.T) {
 		}
 	})
 }
+
+func TestAPausedImportIsNotPublicUntilItsRepeatHasReadTheList(t *testing.T) {
+	t.Parallel()
+	const first, last = "http://old.test/0", "http://old.test/9"
+	for _, isSignedIn := range []bool{false, true} {
+		bothRetentions(t, func(n *newsroom) {
+			files := map[string]string{}
+			for i := range 10 {
+				files[fmt.Sprint(i)] = oldPage(fmt.Sprint("http://old.test/", i))
+			}
+			if isSignedIn {
+				files["9"] += signedInRequest(last)
+			}
+			o := n.offer(files)
+			c := n.importList(o, `, "delay_ms": 2000`)
+			n.awaitSaved(&c, 1)
+			n.edit(func() {
+				for path := range o.special {
+					o.broken[path] = http.StatusUnauthorized
+				}
+			})
+			n.awaitImport(&c, crawl.Paused)
+			n.awaitImport(new(n.importList(o, `, "headers": {"Authorization": "Bearer still-wrong"}`)), crawl.Paused)
+			if time.Sleep(5 * time.Minute); n.isPublic(first) {
+				n.Error("a page is public while the repeat is paused")
+			}
+			n.edit(func() { clear(o.broken) })
+			n.awaitImport(new(n.importList(o, `, "headers": {"Authorization": "Bearer new"}`)), crawl.Finished)
+			if time.Sleep(time.Minute); n.isPublic(first) == isSignedIn || n.isPublic(last) == isSignedIn {
+				n.Errorf("signed in: %v, and public: %v and %v", isSignedIn, n.isPublic(first), n.isPublic(last))
+			}
+		})
+	}
+}

@@ -39,6 +39,17 @@ func (s *Crawls) awaitsSibling(t *Tx, commit *wire.Commit) bool {
 		slices.ContainsFunc(s.siblings(s.byID[commit.Crawl], ""), func(c *crawlState) bool { return t.writes(keyHead + c.id) })
 }
 
+// CancelForRepeat is Cancel for an import whose place a repeat is about to take. The repeat counts as an open sibling already,
+// so nothing of the list becomes public. If the repeat is never made, the import stays withheld.
+func (s *Crawls) CancelForRepeat(t *Tx, id string) error {
+	c, err := s.unended(t, id)
+	if err != nil {
+		return s.Cancel(t, id)
+	}
+	s.cancel(t, c, withMarks(copyHead(c.head), c.head.Position.GetImport().GetSignedIn(), true))
+	return nil
+}
+
 // withholdWithList returns the head that a crawl is to have with a record. If an import ends with that, it also settles its siblings.
 func (s *Crawls) withholdWithList(t *Tx, id string, record *wire.CrawlRecord, head *wire.Head) *wire.Head {
 	c := s.byID[id]
@@ -46,7 +57,7 @@ func (s *Crawls) withholdWithList(t *Tx, id string, record *wire.CrawlRecord, he
 		return head
 	}
 	siblings := s.siblings(c, "")
-	signedIn, isOpen := head.Position.GetImport().GetSignedIn(), false
+	signedIn, isOpen := head.Position.GetImport().GetSignedIn(), head.Position.GetImport().GetAwaitsList() // see CancelForRepeat
 	for _, other := range siblings {
 		t.depend(keyHead + other.id)
 		signedIn, isOpen = signedIn || other.head.Position.GetImport().GetSignedIn(), isOpen || !other.state().Ended()

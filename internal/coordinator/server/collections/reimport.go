@@ -60,7 +60,8 @@ func (s *Service) followEarlier(ctx context.Context, caller httpapi.Caller, spec
 			}
 		case !c.Import.Overlaps(spec.Import):
 		case mayLackPassword(c): // It must not be resumed after this one.
-			if _, err := s.cfg.Ledger.Cancel(ctx, ledger.Tidying(), c.ID); errors.Is(err, ledger.ErrUnavailable) {
+			cancel := func(state *rules.State, t *rules.Tx) error { return state.Crawls.CancelForRepeat(t, c.ID) }
+			if err := s.cfg.Ledger.Update(ctx, ledger.Tidying(), cancel); errors.Is(err, ledger.ErrUnavailable) {
 				return same, err
 			} else if c.Files.Total > 0 && !ledger.Ask(s.cfg.Ledger, (*rules.Checks).HasOwnDamage, c.ID) {
 				spec.Import.After = append(spec.Import.After, c.ID)
