@@ -14,4 +14,6 @@ Only the last option was built. The others were reasoned.
 
 **Why halving works.** The ledger need not know which host is slow. Both halves run at once, so no page misses that run. The half with the slow host is overtaken again, and halved again. In the test, with 190 hosts, the slow one is alone within ten rounds, and every healthy page is in one run of each round.
 
-**What is left.** A run's captures join the collection when it ends. So the healthy pages in the slow half appear late, though none is lost. Schedules are not joined again, so an outage that overtakes every run halves every shared schedule once.
+**A wrong guess.** At first the overtaken run went on beside the new ones. An independent check found that one failing host then took up to nine of its tenant's places, and stopped the tenant's other schedules ([5205](bugs/5205-halving-fills-the-running-places.md)). The overtaken run is now cancelled.
+
+**What is left.** A slow host's last pages miss their editions during those steps. A run's captures join the collection when it ends, so the healthy pages in the slow half appear one run late. Schedules are not joined again, so an outage that overtakes every run halves every shared schedule once.

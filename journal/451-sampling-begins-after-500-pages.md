@@ -13,4 +13,4 @@
 
 **What went.** The log no longer has classes. `passedover.go`, which stored them only to decide whether to warn, is deleted. The log has one number, so a crawl that moves does not begin its 500 anew. A crawl of format 14 that is running at the upgrade runs 500 more pages, and does not warn of those that it had passed over before.
 
-**Tests that were replaced.** Those of sampling now start as if 500 pages had been run, and demand the warning with the exact count where they demanded none: `TestAutoRendersOnlyWhereThatMayFindSomething`, `TestAutoWarnsOfThePagesThatItPassedOverAndGoesOnOnceASampleFindsSomething`, `TestAutoRendersThePagesThatHaveWhatTheirScriptsLookFor`, `TestALookAlikeThatGivesItsScriptsSomethingElseIsRendered`, `TestAdvertisingIsSampledAndTheAdviceGetsAllOfIt`, `TestACancelWouldCountWaitingLookAlikesAsSampled` and the test of the advice. The case of `not_rendered` in `TestAUserWhoFollowsAWarningsAdviceGetsThePage` has always started a renderer, and now looks for that advice. The two tests of a new holder's explanations became `TestEveryPageIsRunUntilACrawlHasRunEnoughHoweverOftenItMoves`.
+**Tests that were replaced.** Those of sampling now start as if 500 pages had been run, and demand the warning with the exact count where they demanded none: `TestAutoRendersOnlyWhereThatMayFindSomething`, `TestAutoWarnsOfThePagesThatItPassedOverAndGoesOnOnceASampleFindsSomething`, `TestAutoRendersThePagesThatHaveWhatTheirScriptsLookFor`, `TestALookAlikeThatGivesItsScriptsSomethingElseIsRendered`, `TestAdvertisingIsSampledAndTheAdviceGetsAllOfIt`, `TestACancelWouldCountWaitingLookAlikesAsSampled` and the test of the advice. The case of `not_rendered` in `TestAUserWhoFollowsAWarningsAdviceGetsThePage` has always started a renderer, and now looks for that advice. The two tests of a new holder's explanations became `TestANewHolderKeepsTheCountOfSampledPagesAndRunsThoseWithAGallery`. An independent check found the first forms of that test, and of those of advertising and of the cancel, weaker than the old ones. They were made stricter.

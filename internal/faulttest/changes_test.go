@@ -329,3 +329,23 @@ func TestArchivedTextStaysTextInAFeedAndASpreadsheet(t *testing.T) {
 		}
 	})
 }
+
+func TestASinglePagesRuleFollowsItsRedirect(t *testing.T) {
+	t.Parallel()
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		site := rawSite{"a.test/": rawAnswer(http.StatusFound, "", "Location: /en/"), "a.test/other": rawAnswer(http.StatusFound, "", "Location: /en/other")}
+		n.openRaw(site, nil)
+		for _, word := range []string{"one", "two"} {
+			n.edit(func() {
+				site["a.test/en/"], site["a.test/en/other"] = rawPage("<p>Clock "+word), rawPage("<p>Clock "+word)
+			})
+			n.crawlSeeds([]string{"http://a.test/", "http://a.test/other"}, `"collection": "news"`)
+			time.Sleep(2 * second)
+		}
+		n.watchNews(`{"sites": [{"site": "http://a.test/", "match": "exact", "ignore": ["^Clock"]}]}`)
+		n.await("the page without a rule has changed", func() bool { return len(n.changes("")) > 0 })
+		if got := n.changes(""); len(got) != 1 || got[0].URL != "http://a.test/en/other" {
+			t.Errorf("the changes are %+v", got)
+		}
+	})
+}

@@ -58,6 +58,15 @@ func (p *jars) isSession(seed uint32, c *wire.Cookie) bool {
 	return cookies.NamesSession(c.Name) || has(cookies.FromSeed(seed), true) && !has(cookies.Consenting, false)
 }
 
+// sessionsBeside returns the sessions that have come with a consent. If nothing else has come, the site keeps the consent in them.
+// Every page needs them then, so it returns none.
+func sessionsBeside(consent cookies.List) cookies.List {
+	if sessions := consent.IDs(); len(sessions) < len(consent) {
+		return sessions
+	}
+	return nil
+}
+
 // passWall returns the details for the target of a redirect, which lies behind a notice if the redirect does.
 func (p *jars) passWall(now time.Time, from crawl.Entry, result *wire.Result, target crawl.Details) crawl.Details {
 	if !from.Details.IsBehindNotice() {

@@ -35,6 +35,7 @@ func (p *Partition) Rendered(now time.Time, job *wire.RenderJob, reply *wire.Ren
 			p.commitLog.changes.results++
 		}
 		if page := reply.GetPage(); page != nil {
+			p.jars.keepScriptsCookies(now, rendering.Document(page), reply.SeedCookies)
 			p.results.signing.noteLinks(now, rendering.Document(page), reply.Links, true)
 		}
 		dropped = p.intake.renders.Rendered(now, job, reply)

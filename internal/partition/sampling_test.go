@@ -2,6 +2,7 @@ package partition
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -74,12 +75,65 @@ func TestACancelWouldCountWaitingLookAlikesAsSampled(t *testing.T) {
 		b.advance(100 * time.Millisecond)
 		b.visit()
 		b.commit()
+		var sampled int64
 		for _, w := range b.head.Position.LastWarnings() {
+			if w.Code == string(crawl.WarnSampled) {
+				sampled += w.Count
+			}
 			if b.passedOver() > 0 && w.Count > 1 && w.Code != string(crawl.WarnSampled) { // One may be a sample.
 				t.Fatalf("after %d pages it would warn %v", b.head.Position.Saved, w)
 			}
 		}
+		if sampled < b.passedOver() {
+			t.Fatalf("it has passed over %d pages, and would warn of %d", b.passedOver(), sampled)
+		}
 	}
+	if b.passedOver() == 0 {
+		t.Error("it has passed nothing over")
+	}
+}
+
+func TestANewHolderKeepsTheCountOfSampledPagesAndRunsThoseWithAGallery(t *testing.T) {
+	const pages, menu, gallery = 100, 1, 2
+	hasGallery := func(url string) bool {
+		return strings.HasPrefix(url, "http://h0.test/7") && len(url) == len("http://h0.test/70")
+	}
+	b := newSamplingBench(t, pages, func(*crawl.Spec) {})
+	site := b.site
+	b.site = func(task *wire.Task) *wire.Result {
+		result := site(task)
+		if result.Names = (crawl.Names{}).With(menu); hasGallery(task.Url) {
+			result.Names = crawl.Names(result.Names).With(gallery)
+		}
+		return result
+	}
+	rounds := b.browsing(func(page string) []string {
+		if hasGallery(page) {
+			return ownData(page)
+		}
+		return nil
+	})
+	browsing := b.renderer
+	b.renderer = func(job *wire.RenderJob) *wire.RenderReply {
+		reply := browsing(job)
+		reply.Sought = crawl.Names{}.With(menu).With(gallery)
+		return reply
+	}
+	for b.passedOver() < 5 {
+		if b.ending != nil {
+			t.Fatal("it has passed nothing over")
+		}
+		b.advance(100 * time.Millisecond)
+		b.visit()
+		b.commit()
+	}
+	b.takeOver()
+	b.commit()
+	b.takeOver()
+	if b.runToEnd(); b.archived()["http://h0.test/75.png"] != 1 {
+		t.Error("a gallery lacks its picture")
+	}
+	b.wantOnlySampling(1+pages, rounds)
 }
 
 func TestALinkedRouteWaitsForItsDocumentAlsoUnderANewHolder(t *testing.T) {

@@ -37,7 +37,7 @@ func (p *jars) lackedIDs(now time.Time, t *task) cookies.List {
 	if len(seeds)+len(consent) == 0 || !p.hasOwnVisitor(t) {
 		return nil
 	}
-	return seeds.IDs().With(now, consent.IDs()).For(now, t.item.URL)
+	return seeds.IDs().With(now, sessionsBeside(consent)).For(now, t.item.URL)
 }
 
 // planWalk takes a task that has been turned away and is being lent, with the cookies that it now gets. If those have

@@ -33,6 +33,15 @@ func newAdvertisedWeb(t *testing.T) *scriptedWeb {
 	return newScriptedWebAt(t, "*", advertisedSite, samplingAtOnce)
 }
 
+func countOf(done api.Crawl, code crawl.WarningCode) (n int64) {
+	for _, w := range done.Warnings {
+		if w.Code == code {
+			n += w.Count
+		}
+	}
+	return n
+}
+
 func countWith(requests []string, part string) (n int) {
 	for _, request := range requests {
 		if strings.Contains(request, part) {
@@ -56,6 +65,9 @@ func TestAdvertisingIsSampledAndTheAdviceGetsAllOfIt(t *testing.T) {
 			t.Errorf("under %s it made %d calls and fetched %d banners, not %d: %q", done.Ads, calls, banners, c.pages, got)
 		}
 		unsampled := slices.DeleteFunc(slices.Clone(done.Warnings), func(w api.Warning) bool { return w.Code == crawl.WarnSampled })
+		if sampled := countOf(done, crawl.WarnSampled); sampled != done.Skips[crawl.SkipLookAlike] || c.pages == advertisedPages && sampled > 0 {
+			t.Errorf("under %s it warns of %d sampled pages, and has left out %v", done.Ads, sampled, done.Skips)
+		}
 		if isLimited := c.pages < advertisedPages; isLimited != strings.Contains(adviceOf(done, crawl.WarnAdsLeftOut), "ads set to all") || len(unsampled) > 1 {
 			t.Errorf("under %s it warned of %+v", done.Ads, done.Warnings)
 		} else if isLimited && done.Skips[crawl.SkipLookAlike] < advertisedPages/2 {

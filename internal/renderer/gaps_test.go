@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
+	"github.com/harborlight/fairshare/internal/crawl"
 )
 
 const prose = `<!DOCTYPE html><p>The council met on Monday, and voted for the new library. <a href="/">Home</a>`
@@ -91,9 +92,16 @@ func TestACrawlGetsWhatAReaderCanReach(t *testing.T) {
 			next.onclick = () => (at += 3, show()); show()</script>`}},
 		"a menu that needs its button": {6, map[string]string{"/": prose + `<div><select id=year><option>0<option>1<option>2<option>3<option>4<option>5</select><button id=go>Show</button></div>
 			<p id=out><script>` + load + `go.onclick = () => load(year.value).then((text) => out.textContent = text)</script>`}},
-		"a link with a target":  {2, map[string]string{"/": viewer(`Object.assign(document.createElement("a"), {href: url, target: "_blank"}).click()`)}},
-		"a window from a frame": {2, map[string]string{"/": prose + `<iframe src=/inner></iframe>`, "/inner": viewer(`window.open(url)`)}},
-		"an empty window":       {2, map[string]string{"/": viewer(`window.open("", "_blank").location.href = url`)}},
+		"a pager above and below a list": {5, map[string]string{"/": prose + `<div id=list></div><script>` + load + `let at = 0;
+			const bar = () => "<div>Page " + (at + 1) + " of 5 <button class=back>Previous</button><button class=on>Next</button></div>";
+			const show = () => load(at).then((text) => { list.innerHTML = bar() + text + bar();
+				for (const b of list.querySelectorAll("button")) b.onclick = () => (at = Math.max(0, Math.min(4, at + (b.className == "on" ? 1 : -1))), show()) }); show()</script>`}},
+		"a route that opens in the same window": {1, map[string]string{"/": prose + `<button onclick="window.open('#/' + 'a', '_self')">View</button><script>` + load + `
+			(onhashchange = () => location.hash && load(0))()</script>`}},
+		"a frame that is written into a window": {2, map[string]string{"/": viewer(`window.open("").document.write("<iframe src='" + url + "'></iframe>")`)}},
+		"a link with a target":                  {2, map[string]string{"/": viewer(`Object.assign(document.createElement("a"), {href: url, target: "_blank"}).click()`)}},
+		"a window from a frame":                 {2, map[string]string{"/": prose + `<iframe src=/inner></iframe>`, "/inner": viewer(`window.open(url)`)}},
+		"an empty window":                       {2, map[string]string{"/": viewer(`window.open("", "_blank").location.href = url`)}},
 	} {
 		t.Run(name, func(t *testing.T) { wantFiles(t, newScriptedWeb(t, site.ServeHTTP), site.files) })
 	}
@@ -149,6 +157,45 @@ func TestAConsentGivesThePagesNoCommonSession(t *testing.T) {
 					site.ServeHTTP(w, r)
 				}
 			}), site.files)
+		})
+	}
+}
+
+func TestAConsentThatASiteKeepsInItsSessionReachesAllPages(t *testing.T) {
+	site := gap{1, map[string]string{"/": prose + `<a href=/inner>More</a>`, "/inner": prose + `<a href=/want/0>Minutes</a>`}}
+	wantFiles(t, newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
+		if _, err := r.Cookie("PHPSESSID"); r.URL.Path == "/accept" {
+			http.SetCookie(w, &http.Cookie{Name: "PHPSESSID", Value: "7f3a9c1e55d2", Path: "/"})
+			http.Redirect(w, r, "/", http.StatusFound)
+		} else if err != nil && site.pages[r.URL.Path] != "" {
+			io.WriteString(w, `<!DOCTYPE html><div><p>We use cookies.</p><a href="/accept">Accept</a></div>`)
+		} else {
+			site.ServeHTTP(w, r)
+		}
+	}), site.files)
+}
+
+func TestOnlyACheckGivesItsCookiesToOtherPages(t *testing.T) {
+	for name, c := range map[string]struct{ path, page string }{
+		"a seed's id":       {"/", `<script>document.cookie = "own=7f3a9c1e55d2; path=/"; location.replace("/" + "home")</script>`},
+		"a page's language": {"/odd", `<script>document.cookie = "own=cy; path=/"; location.reload()</script>`},
+		"a webcam":          {"/odd", `<img src=/cam.png><script>document.cookie = "own=7f3a9c1e55d2; path=/"; setTimeout(() => location.reload(), 1000)</script>`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			site := gap{pages: map[string]string{"/": "->/home", "/home": prose + `<a href=/odd>Odd</a>`, "/odd": prose + `<a href=/want/0>Minutes</a>`}}
+			site.pages[c.path] = "<!DOCTYPE html>" + c.page
+			if c.path == "/odd" { // The link is found only by the same render.
+				site.pages[c.path] += `<script>document.head.innerHTML = '<link rel=next href="/wa' + 'nt/0">'</script>`
+			}
+			web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
+				if id, err := r.Cookie("own"); err == nil && r.URL.Path == "/want/0" {
+					t.Errorf("%s is asked for with %s", r.URL, id)
+				}
+				site.ServeHTTP(w, r)
+			})
+			if done := web.Finished(t, localtest.Hasty("http://a.test/")); len(web.take("GET a.test/want/0")) == 0 || warns(done, crawl.WarnConsentWall) {
+				t.Errorf("it lacks the file, or warns falsely: %+v", done.Warnings)
+			}
 		})
 	}
 }

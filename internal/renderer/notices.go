@@ -62,9 +62,7 @@ func (j *task) passWall(ctx context.Context, consent *browser.Consent) (links []
 	if consent == nil {
 		return nil, "", nil
 	}
-	if j.Consent = consent.Cookies; consent.Goal == "" {
-		return nil, "", nil
-	}
+	j.Consent = consent.Cookies
 	from := rendering.TurnedAway(j.page)
 	// The goal takes the place of the page that was turned away, and so has its depth, and is a seed if that was one.
 	goal := crawl.Link{URL: []byte(consent.Goal), Hop: crawl.HopRedirect, Details: behindNotice(consent.Goal).Details}

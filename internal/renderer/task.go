@@ -203,7 +203,7 @@ func (j *task) finish(ctx context.Context, result browser.Result, isLast bool) e
 	if !j.Incomplete { // Otherwise the crawl may not have been told all that the lessons stand for.
 		j.Lessons, j.Prefetches = result.Lessons, result.Prefetches
 	}
-	j.Loaded = j.digestOfLoads(result.Needed)
+	j.Loaded, j.SeedCookies = j.digestOfLoads(result.Needed), result.SeedCookies
 	j.Sought, j.Walled = result.Sought, result.Walled && result.Consent == nil
 	j.Withheld = result.Unclicked || slices.ContainsFunc(result.Withheld, func(url string) bool { return j.inScope(url, crawl.HopEmbed) })
 	if j.Incomplete = j.Incomplete || spoiled; isLast && len(missing) > 0 {

@@ -3,6 +3,7 @@ package search
 // This file decides which text of two captures counts.
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"math"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/harborlight/fairshare/internal/archive/built"
+	"github.com/harborlight/fairshare/internal/archive/collection"
 	"github.com/harborlight/fairshare/internal/search/segment"
 	"github.com/harborlight/fairshare/internal/search/worddiff"
 	"github.com/harborlight/fairshare/internal/store"
@@ -38,7 +40,11 @@ func (c *comparer) textOf(ctx context.Context, s *Side) (t text, err error) {
 	}
 	split := len(whole) - int(s.stored.GetBuiltBytes())
 	t.source, t.built = strings.TrimSuffix(whole[:split], "\n"), whole[split:]
-	r, cost := c.watch.ruleFor(s.URL), textCost
+	r, err := c.ruleOf(ctx, s)
+	if err != nil {
+		return t, err
+	}
+	cost := textCost
 	var body segment.Body
 	var hasBody bool
 	if segment.Kind(s.stored.Kind) == segment.HTML && !s.stored.Unread && (r.within != nil || s.stored.BuiltBytes == nil) { // An unread page has ended a process.
@@ -73,6 +79,20 @@ func (c *comparer) textOf(ctx context.Context, s *Side) (t text, err error) {
 	}
 	s.counts = &t
 	return t, c.pay(ctx, cost)
+}
+
+// ruleOf returns the rule for a capture. If a seed has redirected to it, the rule of that one page comes first, since the seed has no text of its own.
+func (c *comparer) ruleOf(ctx context.Context, s *Side) (*rule, error) {
+	if way := s.Way(); !c.watch.hasPages || !way.IsSeed() || !way.IsTarget() {
+		return c.watch.ruleFor(s.URL), nil
+	}
+	target, found, err := c.Captures.Nearest(ctx, s.URL, s.Time, func(other *collection.Capture) (bool, error) {
+		return other.Crawl == s.Crawl && other.URL == s.URL, nil
+	})
+	if r := c.watch.ruleOfPage(target.Via); found && r != nil && c.watch.ruleOfPage(s.URL) == nil {
+		return r, err
+	}
+	return c.watch.ruleFor(s.URL), cmp.Or(err, c.pay(ctx, rowsCost))
 }
 
 // parts returns the whole sources unless both have the part.

@@ -32,6 +32,8 @@ type watch struct {
 	own   rule
 	sites []index.Site
 	rules []*rule // one for each site
+
+	hasPages bool // Some site is one page.
 }
 
 type watchKey [sha256.Size]byte
@@ -86,6 +88,7 @@ func parseWatch(rules []*wire.WatchRule) (*watch, error) {
 			return nil, &ParamError{field + "site", "the list has this site already"}
 		} else {
 			w.sites, w.rules = append(w.sites, site), append(w.rules, parsed)
+			w.hasPages = w.hasPages || site.IsPage()
 		}
 		if r.Within != "" {
 			var err error
@@ -136,6 +139,14 @@ func (w *watch) ruleFor(url string) *rule {
 		return w.rules[i]
 	}
 	return &w.own
+}
+
+// ruleOfPage returns the rule that is for exactly a URL, or nil.
+func (w *watch) ruleOfPage(url string) *rule {
+	if i := index.Narrowest(w.sites, url); i >= 0 && w.sites[i].IsPage() {
+		return w.rules[i]
+	}
+	return nil
 }
 
 // counted returns the lines of a text that are not ignored. It lacks some more if ctx ends.

@@ -2676,9 +2676,8 @@ type ScheduleRuns struct {
 	Outcome string `protobuf:"bytes,6,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	Detail  string `protobuf:"bytes,7,opt,name=detail,proto3" json:"detail,omitempty"`
 	// Only for a site:
-	Ended         *RunResult `protobuf:"bytes,345,opt,name=ended,proto3" json:"ended,omitempty"`         // the latest run that has ended
-	Good          *RunResult `protobuf:"bytes,346,opt,name=good,proto3" json:"good,omitempty"`           // the latest before it that saved a seed
-	Overtaken     string     `protobuf:"bytes,347,opt,name=overtaken,proto3" json:"overtaken,omitempty"` // a slow run of single pages, for which the next does not wait
+	Ended         *RunResult `protobuf:"bytes,345,opt,name=ended,proto3" json:"ended,omitempty"` // the latest run that has ended
+	Good          *RunResult `protobuf:"bytes,346,opt,name=good,proto3" json:"good,omitempty"`   // the latest before it that saved a seed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2795,13 +2794,6 @@ func (x *ScheduleRuns) GetGood() *RunResult {
 		return x.Good
 	}
 	return nil
-}
-
-func (x *ScheduleRuns) GetOvertaken() string {
-	if x != nil {
-		return x.Overtaken
-	}
-	return ""
 }
 
 // Webhooks are all that one tenant has.
@@ -3490,7 +3482,7 @@ const file_records_proto_rawDesc = "" +
 	"\bwarnings\x18\x06 \x03(\tR\bwarnings\x12\x1d\n" +
 	"\n" +
 	"seed_saved\x18\a \x01(\bR\tseedSaved\x12\x16\n" +
-	"\x06shared\x18\b \x01(\bR\x06shared\"\xf2\x02\n" +
+	"\x06shared\x18\b \x01(\bR\x06shared\"\xd3\x02\n" +
 	"\fScheduleRuns\x12\x10\n" +
 	"\x03due\x18\x01 \x01(\x03R\x03due\x12\x14\n" +
 	"\x05retry\x18\x02 \x01(\x03R\x05retry\x12\x14\n" +
@@ -3504,8 +3496,7 @@ const file_records_proto_rawDesc = "" +
 	"\aoutcome\x18\x06 \x01(\tR\aoutcome\x12\x16\n" +
 	"\x06detail\x18\a \x01(\tR\x06detail\x12+\n" +
 	"\x05ended\x18\xd9\x02 \x01(\v2\x14.fairshare.RunResultR\x05ended\x12)\n" +
-	"\x04good\x18\xda\x02 \x01(\v2\x14.fairshare.RunResultR\x04good\x12\x1d\n" +
-	"\tovertaken\x18\xdb\x02 \x01(\tR\tovertaken\":\n" +
+	"\x04good\x18\xda\x02 \x01(\v2\x14.fairshare.RunResultR\x04good\":\n" +
 	"\bWebhooks\x12.\n" +
 	"\bwebhooks\x18\x01 \x03(\v2\x12.fairshare.WebhookR\bwebhooks\"\x87\x01\n" +
 	"\aWebhook\x12\x0e\n" +

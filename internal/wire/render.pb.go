@@ -415,6 +415,7 @@ type RenderReply struct {
 	TooDeep       []byte                 `protobuf:"bytes,11,opt,name=too_deep,json=tooDeep,proto3" json:"too_deep,omitempty"`                                                         // as in Result
 	Routes        []string               `protobuf:"bytes,4,rep,name=routes,proto3" json:"routes,omitempty"`                                                                           // of the page's own document, such as #/a
 	LinkedRoutes  []string               `protobuf:"bytes,400,rep,name=linked_routes,json=linkedRoutes,proto3" json:"linked_routes,omitempty"`                                         // as Result.routes
+	SeedCookies   []*Cookie              `protobuf:"bytes,403,rep,name=seed_cookies,json=seedCookies,proto3" json:"seed_cookies,omitempty"`                                            // browser.Result.SeedCookies
 	Unsaved       bool                   `protobuf:"varint,401,opt,name=unsaved,proto3" json:"unsaved,omitempty"`                                                                      // the page is a linked route, and the archive lacks its document
 	Loaded        uint64                 `protobuf:"fixed64,402,opt,name=loaded,proto3" json:"loaded,omitempty"`                                                                       // a digest of the URLs that its scripts have asked for and its source does not name, or zero
 	Incomplete    bool                   `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`                                                                  // its scripts could not be run to their end
@@ -517,6 +518,13 @@ func (x *RenderReply) GetRoutes() []string {
 func (x *RenderReply) GetLinkedRoutes() []string {
 	if x != nil {
 		return x.LinkedRoutes
+	}
+	return nil
+}
+
+func (x *RenderReply) GetSeedCookies() []*Cookie {
+	if x != nil {
+		return x.SeedCookies
 	}
 	return nil
 }
@@ -673,7 +681,7 @@ const file_render_proto_rawDesc = "" +
 	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x12\x18\n" +
 	"\asources\x18\x05 \x01(\tR\asources\x12\x14\n" +
 	"\x05links\x18\a \x01(\tR\x05links\x12\x1a\n" +
-	"\bno_lines\x18\xae\x03 \x01(\bR\anoLinesJ\x04\b\x06\x10\a\"\xb5\b\n" +
+	"\bno_lines\x18\xae\x03 \x01(\bR\anoLinesJ\x04\b\x06\x10\a\"\xec\b\n" +
 	"\vRenderReply\x12)\n" +
 	"\x04page\x18\x01 \x01(\v2\x15.fairshare.RenderPageR\x04page\x12\x18\n" +
 	"\amissing\x18\x02 \x01(\x05R\amissing\x12\x17\n" +
@@ -683,7 +691,8 @@ const file_render_proto_rawDesc = "" +
 	" \x03(\v2!.fairshare.RenderReply.SkipsEntryR\x05skips\x12\x19\n" +
 	"\btoo_deep\x18\v \x01(\fR\atooDeep\x12\x16\n" +
 	"\x06routes\x18\x04 \x03(\tR\x06routes\x12$\n" +
-	"\rlinked_routes\x18\x90\x03 \x03(\tR\flinkedRoutes\x12\x19\n" +
+	"\rlinked_routes\x18\x90\x03 \x03(\tR\flinkedRoutes\x125\n" +
+	"\fseed_cookies\x18\x93\x03 \x03(\v2\x11.fairshare.CookieR\vseedCookies\x12\x19\n" +
 	"\aunsaved\x18\x91\x03 \x01(\bR\aunsaved\x12\x17\n" +
 	"\x06loaded\x18\x92\x03 \x01(\x06R\x06loaded\x12\x1e\n" +
 	"\n" +
@@ -755,19 +764,20 @@ var file_render_proto_depIdxs = []int32{
 	6,  // 3: fairshare.RenderJob.lessons:type_name -> fairshare.RenderJob.LessonsEntry
 	12, // 4: fairshare.RenderReply.page:type_name -> fairshare.RenderPage
 	7,  // 5: fairshare.RenderReply.skips:type_name -> fairshare.RenderReply.SkipsEntry
-	13, // 6: fairshare.RenderReply.consent:type_name -> fairshare.Cookie
-	14, // 7: fairshare.RenderReply.left_out:type_name -> fairshare.LeftOut
-	4,  // 8: fairshare.RenderReply.built:type_name -> fairshare.BuiltText
-	15, // 9: fairshare.RenderReply.needs:type_name -> fairshare.Need
-	16, // 10: fairshare.RenderReply.skipped:type_name -> fairshare.HeldPage
-	8,  // 11: fairshare.RenderReply.lessons:type_name -> fairshare.RenderReply.LessonsEntry
-	9,  // 12: fairshare.RenderReply.prefetches:type_name -> fairshare.RenderReply.PrefetchesEntry
-	12, // 13: fairshare.RenderReply.again:type_name -> fairshare.RenderPage
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	13, // 6: fairshare.RenderReply.seed_cookies:type_name -> fairshare.Cookie
+	13, // 7: fairshare.RenderReply.consent:type_name -> fairshare.Cookie
+	14, // 8: fairshare.RenderReply.left_out:type_name -> fairshare.LeftOut
+	4,  // 9: fairshare.RenderReply.built:type_name -> fairshare.BuiltText
+	15, // 10: fairshare.RenderReply.needs:type_name -> fairshare.Need
+	16, // 11: fairshare.RenderReply.skipped:type_name -> fairshare.HeldPage
+	8,  // 12: fairshare.RenderReply.lessons:type_name -> fairshare.RenderReply.LessonsEntry
+	9,  // 13: fairshare.RenderReply.prefetches:type_name -> fairshare.RenderReply.PrefetchesEntry
+	12, // 14: fairshare.RenderReply.again:type_name -> fairshare.RenderPage
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_render_proto_init() }

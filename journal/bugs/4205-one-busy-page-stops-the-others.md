@@ -10,6 +10,6 @@ Status: mended
 
 **Fix.** A shared schedule whose run is still fetching when the next is due gives half of its hosts to a new schedule, and both run. See [450](../450-dividing-a-shared-schedule.md).
 
-**Cost.** Up to about eight more schedules for each slow host, which are not joined again. The slow host is asked by that many runs for a while.
+**Cost.** Up to about eight more schedules for each slow host, which are not joined again. Each step cancels the slow run.
 
 **Test.** `TestNoSinglePageMissesARunForAnotherHost`.

@@ -49,24 +49,35 @@ func ParseSite(text string) (Site, error) {
 	if strings.TrimSpace(text) == "" {
 		return Site{}, nil
 	}
-	s, err := ParsePage(text)
+	s, host, err := parse(text)
 	if s.reach = byBeginning; s.path == "/" && s.query == "" {
-		s.reach = wholeDomain
+		s.reach, s.host = wholeDomain, host
 	}
 	return s, err
 }
 
 // ParsePage reads the URL of one page. The page is the same with and without a slash at the end of its path.
 func ParsePage(text string) (Site, error) {
+	s, _, err := parse(text)
+	return s, err
+}
+
+// parse returns a page without its "www.", so that equal sites compare as equal. It also returns the whole host.
+func parse(text string) (_ Site, host string, _ error) {
 	if text = strings.TrimSpace(text); !strings.Contains(text, "://") {
 		text = "http://" + text
 	}
 	url, err := weburl.Normalize(text)
-	return Site{onePage, addressOf(url)}, err
+	a := addressOf(url)
+	host, a.host = a.host, strings.TrimPrefix(a.host, "www.")
+	return Site{onePage, a}, host, err
 }
 
 // IsAll reports whether it has every URL.
 func (s Site) IsAll() bool { return s.reach == everyURL }
+
+// IsPage reports whether it is one page.
+func (s Site) IsPage() bool { return s.reach == onePage }
 
 // Has reports whether a normalised URL belongs to it.
 func (s Site) Has(url string) bool { return s.IsAll() || s.has(addressOf(url)) }

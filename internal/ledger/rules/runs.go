@@ -88,9 +88,9 @@ func (a *Admission) Run(due Schedule, id string, next time.Time) {
 	}
 	runs := &wire.ScheduleRuns{
 		Due: next.UnixNano(), LastDue: s.Runs.Due, Outcome: runSkipped,
-		Crawl: s.Runs.Crawl, Base: s.Runs.Base, BaseSaved: s.Runs.BaseSaved, Ended: s.Runs.Ended, Good: s.Runs.Good, Overtaken: s.Runs.Overtaken,
+		Crawl: s.Runs.Crawl, Base: s.Runs.Base, BaseSaved: s.Runs.BaseSaved, Ended: s.Runs.Ended, Good: s.Runs.Good,
 	}
-	if last := a.crawls.byID[runs.Crawl]; last != nil && !last.state().Ended() && runs.Crawl != runs.Overtaken { // Its end writes the key of the runs.
+	if last := a.crawls.byID[runs.Crawl]; last != nil && !last.state().Ended() { // Its end writes the key of the runs.
 		if a.sites.split(a.t, s, last, next) {
 			return
 		}

@@ -101,6 +101,9 @@ func TestNoSinglePageMissesARunForAnotherHost(t *testing.T) {
 			}
 			running, _, _, err := s.Crawls.List(rules.Query{State: crawl.Running, Limit: 1000})
 			s.check(err)
+			if waiting := slices.DeleteFunc(slices.Clone(running), func(c rules.Crawl) bool { return !slices.Contains(c.Spec.Seeds, slowSeed) }); len(waiting) != 1 {
+				t.Fatalf("the slow host holds %d places in round %d", len(waiting), round)
+			}
 			var healthy []string
 			for _, c := range slices.DeleteFunc(running, func(c rules.Crawl) bool { return seen[c.ID] }) {
 				seen[c.ID], healthy = true, append(healthy, c.Spec.Seeds...)

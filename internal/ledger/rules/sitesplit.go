@@ -4,6 +4,9 @@ package rules
 // The ledger does not know which host holds a run up. So when a shared run is still fetching as the next falls due, half of
 // the hosts move to a new schedule, and both schedules run at once. After about eight such steps the slow host is alone, and only
 // then are its runs skipped, as those of any schedule would be.
+//
+// The slow run is cancelled, since the two new ones ask for all its pages again. What it has saved so joins the collection at once,
+// and a failing host holds only one of its tenant's places.
 
 import (
 	"cmp"
@@ -21,12 +24,13 @@ import (
 // split divides a shared schedule that is due while its last run goes on, and reports whether it has. Both schedules stay due.
 func (s *Sites) split(t *Tx, shared Schedule, last *crawlState, next time.Time) bool {
 	// A run that a user has made just now is not slow.
-	isSlow := last.state() == crawl.Running && t.env.Now.Sub(time.Unix(0, last.record.Created)) >= next.Sub(t.env.Now)/2
+	isSlow := last.state() == crawl.Running && !last.isDivided() && t.env.Now.Sub(time.Unix(0, last.record.Created)) >= next.Sub(t.env.Now)/2
 	movers := s.halfOf(shared.ID)
 	if !isSlow || len(movers) == 0 {
 		return false
 	}
 	id := newSharedID(t)
+	s.crawls.crawl(t, last.id) // The decision now depends on it.
 	for _, mover := range movers {
 		old := s.schedules.schedule(t, mover)
 		record, runs := proto.CloneOf(old.Record), proto.CloneOf(old.Runs)
@@ -37,9 +41,7 @@ func (s *Sites) split(t *Tx, shared Schedule, last *crawlState, next time.Time) 
 	}
 	t.put(keySchedule+id, shared.Record)
 	t.put(keyRuns+id, &wire.ScheduleRuns{Due: shared.Runs.Due})
-	rest := proto.CloneOf(shared.Runs)
-	rest.Overtaken = rest.Crawl
-	t.put(keyRuns+shared.ID, rest)
+	s.crawls.cancel(t, last, copyHead(last.head)) // Its end writes the key of the shared schedule's runs.
 	return true
 }
 

@@ -116,7 +116,7 @@
       scale: /^\d+$/.test(label(e)) && isScale(peers),
       opens: is(e, "summary,[role=tab],[role=treeitem],[aria-expanded],[aria-controls],[aria-haspopup],[aria-selected],[popovertarget],[commandfor],[role=tablist] *"),
       unfolds: is(e, "[aria-expanded],[aria-haspopup]") && !!within(e, "nav,[role=navigation]") && !within(e, "main,article,[role=main]") && !!e.nextElementSibling && !!first(e.nextElementSibling, "a[href]:not([href^='#'])"),
-      besideMenu: !menu(e) && !address(e) && lineage(parent(e), 2).concat(parent(e) === body() ? [body()] : []).some((a) => first(a, "select")),
+      besideMenu: !menu(e) && !address(e) && lineage(parent(e), 3).concat(parent(e) === body() ? [body()] : []).some((a) => first(a, "select")),
       selects: !!menu(e) && menu(e).form?.method !== "post",
       pictured: !!isLarge(picture(e)) || (!address(e) && lineage(e, 3).some((a) => a.textContent.length < 200 && first(a, "video,audio"))),
       overlaid: !!overlay,
@@ -153,33 +153,34 @@
 
   // Chromium blocks every new window, and tab.go hears of each. A script may open an empty one first, and lead it on later.
   const openWindow = window.open.bind(window);
-  const openStandIn = (url) => {
+  const openStandIn = (url, target) => {
+    const existing = target && target !== "_blank" && (!url || URL.parse(url, real(document, "baseURI"))) ? openWindow(url, target) : undefined;
+    if (existing) return existing; // the window itself, or a frame
     const go = (url) => void (url && URL.parse(url, real(document, "baseURI")) && openWindow(url, "_blank"));
     const nothing = () => {};
+    const write = (html) => go(/<(?:iframe|embed|object|img)\b[^>]*?\s(?:src|data)\s*=\s*["']?([^"'\s>]+)/i.exec(html)?.[1].replaceAll("&amp;", "&"));
     const place = { assign: go, replace: go, set href(url) { go(url) } };
     const shown = { get location() { return place }, set location(url) { go(url) } };
-    const written = Object.assign(Object.create(shown), { write: nothing, writeln: nothing, open: nothing, close: nothing, body: { style: {} } });
-    return go(url), Object.assign(Object.create(shown), { document: written, closed: false, focus: nothing, blur: nothing, close: nothing, postMessage: nothing });
+    const written = Object.assign(Object.create(shown), { write, writeln: write, open: nothing, close: nothing, body: { style: {} } });
+    return existing === undefined && go(url), Object.assign(Object.create(shown), { document: written, closed: false, focus: nothing, blur: nothing, close: nothing, postMessage: nothing });
   };
 
   // Each row of a list may have a button with the same label. The row's own text tells it from those of the list's other pages.
-  const rowTexts = (named) => {
-    const holds = new Map(); // by name, and then by element: how many controls of that name it holds
-    for (const [e, name] of named) {
-      const counts = holds.get(name) ?? holds.set(name, new Map()).get(name);
-      for (const a of [document, ...lineage(e, 6)]) counts.set(a, (counts.get(a) ?? 0) + 1);
-    }
-    const rowOf = (e, counts) => counts.get(document) > 1 && lineage(e, 6).findLast((a) => counts.get(a) === 1);
-    return new Map(named.map(([e, name]) => [e, rowOf(e, holds.get(name))]).filter(([e, row]) => row && row !== e).map(([e, row]) => [e, text(row, 60)]));
+  // Two such buttons are no list, but a pager above and below one. A row's text may tick, so it is read anew only after a press of another control.
+  const FEW_ROWS = 3;
+  const rowsByName = new Map();
+  let pressedName, isNewPress;
+  const rowTexts = (name, namesakes) => {
+    if (namesakes.length < FEW_ROWS) return [];
+    const known = rowsByName.get(name);
+    if (known?.length >= namesakes.length && (!isNewPress || pressedName === name)) return known;
+    const holds = new Map(); // by element: how many of them
+    for (const a of namesakes.flatMap((e) => lineage(e, 6))) holds.set(a, (holds.get(a) ?? 0) + 1);
+    const texts = namesakes.map((e) => text(lineage(e, 6).findLast((a) => holds.get(a) === 1) ?? e, 60));
+    // A row that has only grown, as by the details that its button shows, is the same row.
+    return rowsByName.set(name, texts.map((row, i) => (known?.[i] && row.startsWith(known[i]) ? known[i] : row))).get(name);
   };
-
-  // A row that has only grown, as by the details that its button shows, is the same row. So is one whose button was pressed last.
-  const knownRows = new WeakMap();
-  const rowOnce = (e, row) => {
-    const known = knownRows.get(e);
-    const isSame = known !== undefined && (e === pressed || row.startsWith(known) || known.startsWith(row));
-    return isSame ? known : knownRows.set(e, row).get(e);
-  };
+  const nameOf = new WeakMap();
 
   const home = window === top ? "" : location.pathname;
   const numbers = new Map(); // by a control's key, which is the same after the page has drawn it anew
@@ -215,10 +216,13 @@
     smallPage = shown.length < LITTLE_TEXT ? " " + shown : "";
     const titleOf = (e) => (is(e, "[role=combobox],[aria-haspopup]:not(a)") ? "" : address(e) || label(e)); // A menu's button names what was chosen last.
     const named = all.map(([e, kin]) => [e, [home, kin, titleOf(e), script(e), picture(e)?.getAttribute("src")].join(" ").slice(0, 500), kin]);
-    const rows = rowTexts(named.filter(([e]) => !address(e) && !menu(e)));
-    for (const [e, own, kin] of named) {
-      const name = own + rowOnce(e, rows.get(e) ?? "");
-      const key = name + repeats.set(name, (repeats.get(name) ?? 0) + 1).get(name);
+    const buttons = Map.groupBy(named.filter(([e]) => !address(e) && !menu(e)), ([, name]) => name);
+    const rows = new Map([...buttons].map(([name, group]) => [name, rowTexts(name, group.map(([e]) => e))]));
+    isNewPress = false;
+    for (const [e, name, kin] of named) {
+      const place = repeats.set(name, (repeats.get(name) ?? 0) + 1).get(name);
+      const key = name + (rows.get(name)?.[place - 1] ?? "") + place;
+      nameOf.set(e, name);
       if (!numbers.has(key)) {
         numbers.set(key, numbers.size + 1);
         const near = lineage(e, 3)[2] ?? body();
@@ -242,7 +246,7 @@
   tools.press = (number) => {
     const e = (pressed = present.get(number));
     if (!e?.isConnected) return false;
-    [counters, showsMore] = [new WeakMap(), false];
+    [counters, showsMore, pressedName, isNewPress] = [new WeakMap(), false, nameOf.get(e), true];
     [grown, replacedContent, itsFamily, endsList] = [[], false, family(e), lineage(e, 3).some(followsList)];
     if (!address(e)) bringIntoView(menu(e) ?? e);
     if (menu(e) || e.type === "range") {

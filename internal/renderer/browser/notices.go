@@ -25,7 +25,7 @@ import (
 // A Consent is what a visitor has, and where the visitor goes, after agreeing to a wall.
 type Consent struct {
 	Cookies cookies.List
-	Goal    string // normalised. It is the page itself if that only reloads, and empty if no page is to be asked for again
+	Goal    string // normalised. It is the page itself if that only reloads
 	IsAlone bool   // The wall shows little but its notice.
 }
 

@@ -31,9 +31,9 @@ func (t *tab) comeBack() {
 		if here != own || goal != own && visit.Parsed {
 			return
 		}
-		t.reloaded = t.reloaded || goal == own
 		mayDiffer := visit.Stored != stored || goal == own && reloads == 0
 		if !mayDiffer || reloads == maxOwnReloads || !t.mayGoOn() {
+			t.keepsReloading = goal == own
 			if mayDiffer || goal == own && !visit.Parsed {
 				t.requests.cut(keptReloading)
 			}

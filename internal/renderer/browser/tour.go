@@ -12,6 +12,8 @@ const (
 	patience = 4
 	// familyPatience is the same for a family that clicks have revealed, such as a calendar's days.
 	familyPatience = 8
+	// textPatience is how many clicks in a row may show only new text, before the page's other controls get their turns.
+	textPatience = 24
 	// plainLinks is how many links of a family must be plain, for the others to count as such.
 	plainLinks = 3
 )
@@ -42,6 +44,7 @@ type family struct {
 	leaves           bool // A member has led to another page.
 	order            int  // of its first fruit, from 1
 	fruit, fruitless int
+	onlyText         int             // of its latest clicks
 	unsentInVain     int             // see pairWithMenu
 	fruitAtChoice    map[*family]int // its fruit when a member of the other was last chosen
 }
@@ -138,7 +141,7 @@ func (c *control) mayMatter() bool {
 
 // stage puts links and changes after all else, whenever they appeared.
 func (c *control) stage() rank {
-	if c.family.leaves {
+	if c.family.leaves || c.family.onlyText > textPatience {
 		return max(c.rank, rankLink)
 	}
 	return max(c.rank, rankRetreat)
@@ -184,9 +187,9 @@ func (t *tour) clicked(c *control, o outcome) {
 	f, detour := c.family, c.done
 	t.last, t.batch, c.clicks = c, t.batch+1, c.clicks+1
 	if f.leaves = f.leaves || o.left; o.fruitful {
-		c.fruitless, f.fruitless, f.fruit = 0, 0, f.fruit+1
+		c.fruitless, f.fruitless, f.onlyText, f.fruit = 0, 0, 0, f.fruit+1
 	} else if o.shows && !detour && !o.left {
-		c.fruitless, f.fruitless = 0, 0
+		c.fruitless, f.fruitless, f.onlyText = 0, 0, f.onlyText+1
 	} else if !detour {
 		c.fruitless, f.fruitless = c.fruitless+1, f.fruitless+1
 	}

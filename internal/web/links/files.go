@@ -23,10 +23,13 @@ func (f *Finder) CallsItFile(url []byte) bool {
 
 // textNamesFile reads all of a link's text, since the format often has an element of its own, as in "Minutes <span>(PDF)</span>".
 func (f *Finder) textNamesFile() bool {
+	const shortLabel = 40 // A longer piece behind the first is a teaser, which may well speak of a PDF.
+	isFirst := true
 	for text := range f.texts {
-		if urlwords.LabelNamesFile(text) {
+		if (isFirst || len(text) <= shortLabel) && urlwords.LabelNamesFile(text) {
 			return true
 		}
+		isFirst = false
 	}
 	return urlwords.LabelNamesFile(f.nameOfIcon())
 }

@@ -21,7 +21,7 @@ import (
 func answerOf(x *fetch.Exchange) wire.Answer {
 	own, cached := wire.Answer_FILE, wire.Answer_CACHED_FILE
 	switch {
-	case crawl.IsRefusal(x.Status):
+	case crawl.IsRefusal(x.Status) && x.Status != http.StatusUnauthorized: // That asks for a password, at any pace.
 		return wire.Answer_FORBIDDEN
 	case x.Status/100 != 2, x.Live:
 		own, cached = wire.Answer_OTHER, wire.Answer_CACHED
