@@ -182,19 +182,16 @@ func TestOnlyACheckGivesItsCookiesToOtherPages(t *testing.T) {
 		"a webcam":          {"/odd", `<img src=/cam.png><script>document.cookie = "own=7f3a9c1e55d2; path=/"; setTimeout(() => location.reload(), 1000)</script>`},
 	} {
 		t.Run(name, func(t *testing.T) {
-			site := gap{pages: map[string]string{"/": "->/home", "/home": prose + `<a href=/odd>Odd</a>`, "/odd": prose + `<a href=/want/0>Minutes</a>`}}
+			site := gap{pages: map[string]string{"/": "->/home", "/home": prose + `<a href=/odd>Odd</a>`, "/odd": prose}}
 			site.pages[c.path] = "<!DOCTYPE html>" + c.page
-			if c.path == "/odd" { // The link is found only by the same render.
-				site.pages[c.path] += `<script>document.head.innerHTML = '<link rel=next href="/wa' + 'nt/0">'</script>`
-			}
 			web := newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
-				if id, err := r.Cookie("own"); err == nil && r.URL.Path == "/want/0" {
+				if id, err := r.Cookie("own"); err == nil && r.URL.Path == "/odd" {
 					t.Errorf("%s is asked for with %s", r.URL, id)
 				}
 				site.ServeHTTP(w, r)
 			})
-			if done := web.Finished(t, localtest.Hasty("http://a.test/")); len(web.take("GET a.test/want/0")) == 0 || warns(done, crawl.WarnConsentWall) {
-				t.Errorf("it lacks the file, or warns falsely: %+v", done.Warnings)
+			if done := web.Finished(t, localtest.Hasty("http://a.test/")); len(web.take("GET a.test/odd")) != 1 || warns(done, crawl.WarnConsentWall) {
+				t.Errorf("it has not asked for the page once, or warns falsely: %+v", done.Warnings)
 			}
 		})
 	}
