@@ -34,7 +34,7 @@ func TestAHostilePDFCostsOnlyItsOwnTenant(t *testing.T) {
 	if os.Getenv("FAIRSHARE_TEST_LONG") == "" || testing.Short() {
 		t.Skip("set FAIRSHARE_TEST_LONG=1")
 	}
-	r := NewReader(64 << 20)
+	r := NewReader(MostMemory)
 	defer r.Close()
 	good := pdfOf("BT /F 12 Tf 50 700 Td (The river rose) Tj ET")
 	readGood := func() {
