@@ -84,3 +84,18 @@ func TestTheDownloadOfASiteThatWasImportedWithoutReferersHasWhatItsScriptsLoaded
 		knownbug.Shows(t, "5127", breachIf(!slices.Contains(n.downloadNews("site=old.test").listed, data), "the download lacks the data"))
 	})
 }
+
+func TestAnImportOfAPartsDownloadIsWithheldIfThePartIs(t *testing.T) {
+	t.Parallel()
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		const url = "http://old.test/"
+		o := n.offer(map[string]string{nameInPart(1): oldPage(url), nameInPart(2): signedInRequest(url)})
+		n.awaitImport(new(n.importList(o, `, "part": 2, "parts": 2`)), crawl.Finished)
+		part := n.importList(o, `, "part": 1, "parts": 2`)
+		if n.awaitImport(&part, crawl.Finished); !part.Withheld {
+			n.Fatal("the part is not withheld")
+		}
+		copied := n.importCopy("copy", n.ask(&n.api, "GET /v1/crawls/"+part.ID+"/wacz", "").Body.String())
+		knownbug.Shows(t, "5241", breachIf(!copied.Withheld, "the copy is not withheld"))
+	})
+}

@@ -243,3 +243,29 @@ func TestAPausedImportIsNotPublicUntilItsRepeatHasReadTheList(t *testing.T) {
 		})
 	}
 }
+
+func TestAPartThatIsMovedBeforeItsListEndsIsSettledInItsNewCollection(t *testing.T) {
+	t.Parallel()
+	const early, late = "http://old.test/early", "http://old.test/late"
+	for _, mark := range []string{"", signedInRequest(late)} {
+		bothRetentions(t, func(n *newsroom) {
+			o := n.offer(map[string]string{nameInPart(1): oldPage(early), nameInPart(2): oldPage(late) + mark})
+			slow := n.importList(o, `, "part": 2, "parts": 2, "delay_ms": 2000`)
+			n.call("POST /v1/crawls/"+slow.ID+"/suspend", "", nil)
+			moved := n.importList(o, `, "part": 1, "parts": 2`)
+			n.awaitImport(&moved, crawl.Finished)
+			n.move(moved, "other")
+			time.Sleep(time.Minute)
+			n.call("POST /v1/crawls/"+slow.ID+"/resume", "", nil)
+			n.awaitImport(&slow, crawl.Finished)
+			for range 2 {
+				n.wantCaptures(early, 0)
+				isShown := n.ask(&n.public, "GET /library/other/1999id_/"+early, "").Code == http.StatusOK
+				if n.isPublic(early) || isShown != (mark == "") {
+					n.Errorf("it is public where it was: %v, and where it is: %v", n.isPublic(early), isShown)
+				}
+				time.Sleep(5 * time.Minute)
+			}
+		})
+	}
+}

@@ -78,8 +78,15 @@ func (s *Crawls) settleSibling(t *Tx, c *crawlState, signedIn bool) {
 	now := was
 	now.Head = withMarks(c.head, signedIn, false)
 	t.put(keyHead+c.id, now.Head)
-	if !t.writes(keyMember + c.record.Collection + "/" + c.id) {
-		s.collections.setMember(t, c.record.Collection, c.id, s.collections.memberOf(was), s.collections.memberOf(now))
+	home := c.record.Collection
+	if t.depend(keyLabel + c.id); s.collections.labels[c.id] != nil { // It may have been moved since it ended.
+		home = s.collections.labels[c.id].Collection
+	}
+	if !t.writes(keyMember + home + "/" + c.id) {
+		s.collections.setMember(t, home, c.id, s.collections.memberOf(was), s.collections.memberOf(now))
+	}
+	if !t.writes(keyExternalSource + c.id) { // The collections that have its originals must learn its standing too.
+		s.collections.doubtExternalSource(t, c.id)
 	}
 }
 
