@@ -8,7 +8,7 @@ Status: partly mended
 
 **Cause.** The fixes of 4404, 4406 and 4408 err towards a warning.
 
-**Fix.** A linked route at a limit does not warn, and a long piece of a link's text names no file. **Still open:** the photo looks like an application's logo, and the pixel like a refused picture.
+**Fix.** A piece of a link's text of over 40 bytes names no file. **Still open:** a shorter teaser, and the route at a limit. Sparing linked routes while the crawl is at its limit did not end that warning, and was taken out. The photo looks like an application's logo, and the pixel like a refused picture.
 
 **Cost.** None.
 

@@ -18,15 +18,8 @@ func (q *Queue) putOffRoute(page *wire.RenderPage) {
 }
 
 func (q *Queue) leaveOut(page *wire.RenderPage) {
-	if !q.isBeyondLimit(page) {
-		q.crawl.Warn(crawl.WarnNotRendered, 1, page.Url)
-	}
+	q.crawl.Warn(crawl.WarnNotRendered, 1, page.Url)
 	q.removePage(page)
-}
-
-// isBeyondLimit is true of a linked route at a limit. It is then like any link that the limit leaves out, and may be no page at all.
-func (q *Queue) isBeyondLimit(page *wire.RenderPage) bool {
-	return page.Linked && q.crawl.Progress().AtLimit
 }
 
 // heldByLimit is how many pages do not keep the crawl from ending.

@@ -278,9 +278,7 @@ func (q *Queue) warnUnrendered(page *wire.RenderPage) {
 
 // warningFor says nothing of a page that has content of its own, if the crawl or the cluster was not meant to render.
 func (q *Queue) warningFor(c *class, page *wire.RenderPage) crawl.WarningCode {
-	if q.isBeyondLimit(page) {
-		return ""
-	} else if page.AsksConsent {
+	if page.AsksConsent {
 		return crawl.WarnConsentWall
 	} else if page.Blank {
 		return crawl.WarnNeedsBrowser
@@ -307,9 +305,7 @@ func (q *Queue) Unrendered() map[crawl.WarningCode]Loss {
 		}
 	}
 	for _, page := range q.putOff {
-		if !q.isBeyondLimit(page) {
-			add(crawl.WarnNotRendered, 1, page.Url)
-		}
+		add(crawl.WarnNotRendered, 1, page.Url)
 	}
 	for _, o := range q.open {
 		add(q.warningFor(q.classOf(o.RenderPage), o.RenderPage), 1, o.Url)
