@@ -296,6 +296,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 431 | [A withheld page runs in a booth of its own](431-booths-for-withheld-pages.md) |
 | 432 | [A download names the edition of its collection](432-editions-of-a-collection.md) |
 | 433 | [Another size of a picture needs evidence](433-evidence-for-another-size.md) |
+| 435 | [An edition has a roll of its crawls](435-a-roll-of-an-editions-crawls.md) |
 | 362 | [Single sign-on keeps no state, and gives each tenant a page of its own](362-single-sign-on.md) |
 | 363 | [A deleted tenant is a mark, and the leader deletes its things as a user would](363-deleting-a-tenant.md) |
 | 364 | [Testing an image, a Compose file and a chart without an engine](364-containers-without-an-engine.md) |

@@ -2,7 +2,7 @@ package export
 
 // A collection's WACZ is made from all of the collection's crawls, and an import finds its originals among those. Both would
 // change with each crawl that ends. So they are made from an edition: the crawls that had ended by some time. Its name has that
-// time and a digest, and nothing is stored. Any coordinator makes the same bytes from that name, or knows that it cannot.
+// time, a digest and a roll, and nothing is stored. Any coordinator makes the same bytes from that name, or knows that it cannot.
 
 import (
 	"cmp"
@@ -30,9 +30,10 @@ type edition struct {
 	members map[string]*wire.Member
 	until   int64  // when the last of them ended
 	digest  string // of stateDigits
+	roll    roll   // of the members, since others may yet join with an earlier end
 }
 
-func (e edition) String() string { return fmt.Sprint(e.until, "-", e.digest) }
+func (e edition) String() string { return fmt.Sprint(e.until, "-", e.digest, "-", e.roll.String()) }
 
 func (e edition) within(shows collection.Filter) collection.Filter {
 	return func(c *collection.Capture) (bool, error) {
@@ -51,14 +52,20 @@ func (e *Exporter) freeze(ctx context.Context, captures *collection.Reader, name
 		return ed, err
 	}
 	if name != "" {
-		digits, _, _ := strings.Cut(name, "-")
+		digits, rest, _ := strings.Cut(name, "-")
+		_, rolled, _ := strings.Cut(rest, "-")
 		until, _ := strconv.ParseInt(digits, 10, 64) // A name that does not parse differs from the edition's.
 		ed.members = maps.Clone(ed.members)          // The Reader goes on checking its own.
 		maps.DeleteFunc(ed.members, func(_ string, m *wire.Member) bool { return endOf(m) > until })
+		for _, id := range parseRoll(rolled).lacks(slices.Collect(maps.Keys(ed.members))) {
+			delete(ed.members, id)
+		}
 	}
 	sum := sha256.New()
 	fmt.Fprintf(sum, "%d %q", e.release, hiding)
-	for _, id := range slices.Sorted(maps.Keys(ed.members)) {
+	ids := slices.Sorted(maps.Keys(ed.members))
+	ed.roll = rollOf(ids)
+	for _, id := range ids {
 		m := ed.members[id]
 		ed.until = max(ed.until, endOf(m))
 		fmt.Fprintln(sum, id, m.Deleted, m.Pruned, m.Originals, m.Embeds)

@@ -57,3 +57,25 @@ func TestADownloadThatRestsOnACollectionIsResumedAsItWasOrRefused(t *testing.T) 
 		get(t, 409, address, resuming...).says(api.ProblemChanged, 1)
 	}
 }
+
+// Crawls that end at about the same time join in any order. A move does the same at will.
+func TestADownloadLinkOutlastsCrawlsThatJoinWithAnEarlierEnd(t *testing.T) {
+	l := open(t)
+	l.private("gov")
+	l.private("other")
+	var earlier []api.Crawl
+	for _, name := range []string{"ant", "bee", "cat"} {
+		earlier = append(earlier, l.imported("other", [5]string{"response", "http://a.test/" + name, "01-01", "200 OK", name}))
+	}
+	l.imported("gov", [5]string{"response", "http://a.test/", "01-01", "200 OK", "the last"})
+	link := l.downloadLink("/v1/collections/gov/download-link")
+	file := get(t, 200, link).body
+	for _, c := range earlier {
+		must(l.UpdateCrawl(t.Context(), c.ID, api.CrawlPatch{Collection: api.Nullable[string]{Sent: true, Value: new("gov")}}))
+		if get(t, 200, link).body != file {
+			t.Error("the link gives another file")
+		} else if get(t, 200, l.downloadLink("/v1/collections/gov/download-link")).body == file {
+			t.Error("a new link gives the same file")
+		}
+	}
+}

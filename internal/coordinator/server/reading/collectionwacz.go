@@ -36,7 +36,7 @@ type collectionWACZInput struct {
 	api.Selection
 	TransferInput
 	Signature string `query:"signature" doc:"From a download link, in place of a token."`
-	AsOf      string `query:"as_of" maxLength:"100" doc:"From a link, a 202 or Content-Location: the download as it was then, or 409."`
+	AsOf      string `query:"as_of" maxLength:"300" doc:"From a link, a 202 or Content-Location: the download as it was then, or 409."`
 }
 
 type collectionLinkInput struct {
