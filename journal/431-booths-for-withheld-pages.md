@@ -23,4 +23,6 @@ The frame first used `location.reload()`. In Chromium, Back then put the old boo
 ## What remains
 An index names only the first page that led to an embed. So the pages of one crawl share its embeds, apart from those at a seed's domain, where the crawl may have been signed in. An import has no seeds, so its pages share all its files but the HTML of other hosts.
 
+That rule hid [some of a page's own embeds](bugs/5203-a-withheld-page-lacks-its-embeds.md). And [a stranger's frame](bugs/5207-a-strangers-frame-reads-withheld-pages.md) runs in the booth of its page.
+
 A script can still lead the tab to a withheld page, which ends that script. Only Chromium was tried.

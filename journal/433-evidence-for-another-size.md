@@ -13,7 +13,7 @@ These were weighed by reading. The last two were built.
 | **One element lists both, in `src` and `srcset`** | Chosen. The sources of a `picture` do not count together, since they are often different drawings. |
 | **The saved width follows from the crawl's window** | Chosen. |
 
-Pages subtract margins from the window, round it up, and divide it into columns. But 1200, 640 and 320 are also common fixed widths, as in `social-1200x628.png` and `strip-320x50.png`. So the two URLs must also have the same height or shape. Only the window's very width, in a folder or a query, needs no more.
+Pages subtract margins from the window, round it up, and divide it into columns. But 1200, 640 and 320 are also common fixed widths, as in `social-1200x628.png` and `strip-320x50.png`. So the two URLs must also have the same height or shape. Only the window's very width, in a folder or a query, needs no more. That proved [too strict](bugs/5206-pictures-that-follow-the-window-are-lost.md).
 
 The viewer tells the server which page asks, in `X-Proxy-Referer`. That also works for imports, whose index does not name the page.
 

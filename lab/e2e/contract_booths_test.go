@@ -1,11 +1,14 @@
 package e2e
 
 import (
+	"errors"
 	"net/http"
 	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
+
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // greedyScript asks for captures as a page does, and as the viewer's service worker would for any booth.
@@ -100,4 +103,47 @@ func replayWithheld(t *testing.T, binary string, flags ...string) {
 	member.open(link.text("url") + "/" + club + "later")
 	gets("A later page.", "secret-badge secret-roster")
 	same(t, "origins of the open pages, of the club's two crawls and of the guest", len(origins), 4)
+}
+
+// inWithheldPage signs a reader in, and opens the first seed of a withheld crawl. It returns what a script reports in the page's frame.
+func inWithheldPage(t *testing.T, web *internet, seeds ...string) (report string) {
+	u := deploy(t, program(t), t.TempDir(), web, "--replay-url", serveViewer(t), "--workers", "1").operator(t).tenant("City Library", "")
+	u.call(201, "POST", "/v1/collections", `{"name": "gov"}`)
+	id := u.call(201, "POST", "/v1/crawls", `{"seeds": ["`+strings.Join(seeds, `", "`)+`"], `+hasty+
+		`, "collection": "gov", "render": "off", "headers": {"Authorization": "key"}}`).text("id")
+	eventually(t, "the club is saved", func() bool { return u.call(200, "GET", "/v1/crawls/"+id, "").text("state") == "finished" })
+	member := newReader(t, strings.TrimPrefix(u.Public[0], "http://"))
+	member.open(u.call(200, "POST", "/v1/collections/gov/replay-link?signed_in=true", "").text("signed_in_url") + "/" + seeds[0])
+	eventually(t, "the page has reported", func() (found bool) {
+		_, report, found = strings.Cut(member.inPage(`document.body.innerText`), "report: ")
+		return found
+	})
+	return report
+}
+
+var clubsText = strings.Repeat("We meet on Mondays. ", 50)
+
+func TestAWithheldPageShowsItsPictureAndFrameFromOtherSeeds(t *testing.T) {
+	t.Parallel()
+	web := newInternet(t)
+	files := web.site("files.test", routes{
+		"/": html("Files"), "/a.svg": respond(200, `<svg xmlns="http://www.w3.org/2000/svg" width="7" height="7"/>`, "Content-Type", "image/svg+xml"),
+	})
+	forum := web.site("forum.test", routes{"/": html("The forum")})
+	club := web.site("club.test", routes{"/": html(clubsText + `<img id=a src="http://files.test/a.svg"><iframe id=b src="http://forum.test/"></iframe>
+<script>onload = () => b.contentDocument.body.append("report: " + [a.naturalWidth, b.contentDocument.body.innerText])</script>`)})
+	same(t, "the picture's width and the frame's text", inWithheldPage(t, web, club, files, forum), "7,The forum")
+}
+
+func TestAStrangersFrameInAWithheldPageReadsNoOtherWithheldPage(t *testing.T) {
+	t.Parallel()
+	web := newInternet(t)
+	web.site("ads.test", routes{"/ad": html(`<body><script>fetch("http://club.test/minutes").then((r) => r.text()).catch(() => "")
+.then((text) => document.body.append("report: " + text))</script>`)})
+	club := web.site("club.test", routes{"/minutes": html("secret-minutes"), "/": html(clubsText + `<iframe src="http://ads.test/ad"></iframe><a href="/minutes">Minutes</a>`)})
+	var breach error
+	if strings.Contains(inWithheldPage(t, web, club), "secret-minutes") {
+		breach = errors.New("the advertisement has read the minutes")
+	}
+	knownbug.Shows(t, "5207", breach)
 }

@@ -55,12 +55,18 @@ func (l *lent) Read(p []byte) (n int, _ error) {
 
 // HasField reports whether a record's header can be read, and has a field.
 func HasField(record io.Reader, name string) bool {
+	value, err := Field(record, name)
+	return err == nil && value != ""
+}
+
+// Field returns the value of a field in a record's header, or nothing.
+func Field(record io.Reader, name string) (string, error) {
 	member, err := gzip.NewReader(record)
 	if err != nil {
-		return false
+		return "", err
 	}
 	fields, err := ReadFields(bufio.NewReader(member))
-	return err == nil && fields[strings.ToLower(name)] != ""
+	return fields[strings.ToLower(name)], err
 }
 
 // ErrSegment is for a record that has only a part of its block. The rest may lie in any other file.

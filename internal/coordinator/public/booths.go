@@ -6,8 +6,9 @@ package public
 //   - The open booth has what the link shows without a token.
 //   - The pages of one host in one withheld crawl have a booth that also has what those pages need.
 //
-// Our frame is made for one booth, and names that in each request that it relays. No script can change that. A booth never
-// serves another booth's page, whose scripts would then run in it. When the reader follows such a link, the frame loads itself anew.
+// Our frame is made for one booth, and names that in each request that it relays. No script can change that. A booth
+// serves no page of another booth, whose scripts would then run in it. When the reader follows such a link, the frame loads itself anew.
+// The exception is what its own pages have in their frames: see bug 5207.
 
 import (
 	"errors"
@@ -17,6 +18,8 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/collection"
+	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/archive/warc"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/ledger"
@@ -90,14 +93,73 @@ func (r *request) isNeededInBooth(c *collection.Capture) (bool, error) {
 	isAtHome := weburl.HostPort(c.URL) == r.booth.host
 	if isAtHome && c.Crawl == r.booth.crawl {
 		return true, nil
-	} else if !isAtHome && !c.IsEmbed() && c.IsHTML() {
-		return false, nil
 	}
 	own, err := r.crawlInBooth(r.booth.crawl)
-	if own == nil || !isAtHome && isAnotherSeeds(own, weburl.Host("http://"+r.booth.host+"/"), c.URL) {
+	if own == nil {
 		return false, err
-	} else if c.Crawl == own.ID || isAtHome && c.IsImported() && own.Spec.IsImport() { // One crawl's files may be imported in parts.
+	} else if belongs, err := r.belongsTo(own, c); !belongs || isAtHome {
+		return belongs, err
+	}
+	home, there := domainOf("http://"+r.booth.host+"/"), domainOf(c.URL)
+	if (c.IsEmbed() || !c.IsHTML()) && (there == home || !hasSeedAt(own, there)) {
 		return true, nil
+	} else if !hasSeedAt(own, home) { // A stranger could name whatever it wants to read.
+		return false, nil
+	}
+	return r.isEmbeddedAtHome(c, r.Header.Get("X-Proxy-Referer"), maxNesting)
+}
+
+// maxNesting is how far an embed is traced back, such as from a font by a style sheet and a frame to a page.
+const maxNesting = 4
+
+// isEmbeddedAtHome reports whether the saved pages of the booth's host embed a capture, by themselves or through embeds of its own domain.
+// A record names only the first way to a URL, which may be a seed or a link. So the page that asks is read too. A script can
+// name any page as that, but cannot change what it says.
+func (r *request) isEmbeddedAtHome(c *collection.Capture, asker string, nesting int) (bool, error) {
+	record := r.index.Records(r.ctx, r.archive).Reader(c.Place(c.Crawl), archive.PieceBytes)
+	via, err := warc.Field(record, warc.FieldVia) // An index keeps that only for a few captures.
+	if err != nil {
+		return false, err
+	}
+	for _, from := range slices.Compact([]string{via, asker}) {
+		from, err := weburl.Normalize(from)
+		if err != nil || nesting == 0 {
+			continue
+		}
+		isAtHome, embeds := weburl.HostPort(from) == r.booth.host, c.IsEmbed() && from == via
+		if isAtHome && embeds {
+			return true, nil
+		} else if !isAtHome && domainOf(from) != domainOf(c.URL) { // A stranger's frame could name whatever it wants to read.
+			continue
+		}
+		parent, err := r.nearest(r.ctx, index.Named(from), c.Time, func(p *collection.Capture) (bool, error) {
+			r.account.owed.Add(int64(rowCost))
+			return !p.IsImported() && (p.Crawl == r.booth.crawl || p.Crawl == c.Crawl), nil
+		})
+		if err == errNotArchived {
+			continue
+		} else if err == nil && !embeds {
+			var named map[string]bool
+			named, err = r.choicesOf(r.ctx, parent, c.URL)
+			embeds = len(named) > 0
+		}
+		if embeds && !isAtHome && err == nil {
+			embeds, err = r.isEmbeddedAtHome(parent, "", nesting-1)
+		}
+		if embeds || err != nil {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// belongsTo reports whether a capture is a crawl's own, a file of its other tries, or an embed that it has left to an earlier run.
+func (r *request) belongsTo(own *ledger.Crawl, c *collection.Capture) (bool, error) {
+	isAtHome := weburl.HostPort(c.URL) == r.booth.host
+	if c.Crawl == own.ID || isAtHome && c.IsImported() && own.Spec.IsImport() { // One crawl's files may be imported in parts.
+		return true, nil
+	} else if !isAtHome && !c.IsEmbed() && c.IsHTML() {
+		return false, nil
 	}
 	reference := ledger.Ask(r.cfg.Ledger, (*rules.Collections).ReferencesTo, c.Crawl)[own.ID]
 	if c.IsEmbed() && archive.Covers(archive.EmbedsOf(append(needsOf(own, c.Crawl), reference)...), &c.Entry) {
@@ -107,17 +169,18 @@ func (r *request) isNeededInBooth(c *collection.Capture) (bool, error) {
 	return other != nil && firstTry(other) == firstTry(own) && (c.IsEmbed() || !c.IsHTML()), err
 }
 
-// isAnotherSeeds reports whether a URL lies at a seed's domain, where the crawl may have been signed in, and a host does not.
-func isAnotherSeeds(c *ledger.Crawl, host, url string) bool {
-	domain := crawl.RegisteredDomain(weburl.Host(url))
+func domainOf(url string) string { return crawl.RegisteredDomain(weburl.Host(url)) }
+
+// hasSeedAt reports whether a crawl has a seed at a domain, and so may have been signed in there.
+func hasSeedAt(c *ledger.Crawl, domain string) bool {
 	isThere := func(seed string) bool {
-		return strings.Contains(seed, domain) && crawl.RegisteredDomain(weburl.Host(seed)) == domain
+		return strings.Contains(seed, domain) && domainOf(seed) == domain
 	}
 	seeds := c.Spec.Seeds
 	if c.Spec.IsRetry() { // Its own are the URLs that had failed.
 		seeds = c.Spec.Retry.Seeds
 	}
-	return domain != crawl.RegisteredDomain(host) && slices.ContainsFunc(seeds, isThere)
+	return slices.ContainsFunc(seeds, isThere)
 }
 
 // firstTry returns the id that a crawl shares with its retries.

@@ -77,7 +77,8 @@ func TestABareNumberIsASizeOnlyIfEachSavedPictureBearsThatOut(t *testing.T) {
 		must(0, png.Encode(&file, image.NewGray(image.Rect(0, 0, width, 1))))
 		records = append(records, [5]string{"response", "http://a.test" + path, "01-01", isPicture, fmt.Sprint(&file, path)})
 	}
-	const page = `<img srcset="/300/a.png 300w, /500/a.png 500w, /600/a.png 600w"><img srcset="/show?id=800 1x, /show?id=801 2x">`
+	const page = `<img srcset="/300/a.png 300w, /500/a.png 500w, /600/a.png 600w"><img srcset="/show?id=800 1x, /show?id=801 2x">
+<img srcset="/2019/c.png 1x, /2020/c.png 2x"><img srcset="/f/1280/123.png 1x, /f/1920/124.png 2x">`
 	l.imported("art", append(records, [5]string{"response", "http://a.test/", "01-01", "200 OK", page})...)
 	viewer := asViewer(t, p)
 	viewer(404, "/500/a.png")
@@ -86,9 +87,9 @@ func TestABareNumberIsASizeOnlyIfEachSavedPictureBearsThatOut(t *testing.T) {
 	viewer(200, "/b-1920.png").says("/b-1280.png", 1)
 	viewer(200, "/1920/1080/d.png").says("/1280/800/d.png", 1)
 	viewer(200, "/e_1920_1080.png").says("/e_1280_800.png", 1)
-	viewer(404, "/f/1920/124.png")
+	viewer(404, "/f/1920/124.png", "X-Proxy-Referer", "http://a.test/")
 	viewer(404, "/show?id=801")
-	viewer(404, "/2020/c.png")
+	viewer(404, "/2020/c.png", "X-Proxy-Referer", "http://a.test/")
 }
 
 func TestANumberIsNoSizeIfThePictureIsLargerThanThat(t *testing.T) {
@@ -138,12 +139,17 @@ func TestOnePictureIsNeverShownForAnotherThatIsOnlyNamedAlike(t *testing.T) {
 		"/crop-1280x720.png": "/crop-720x1280.png", "/tall-720x1280.png": "/tall-1280x720.png", "/social-1200x628.png": "/social-1080x1080.png",
 		"/banner-1280x200.png": "/banner-300x250.png", "/plain.png": "/plain-728x90.png", "/map.png?w=500": "/map.png?w=900",
 		"/art-300x300.png": "/art-900x300.png", "/thumb-150x150.png": "/thumb.png?w=150",
+		"/ad.png?w=300&h=250": "/ad.png?w=728&h=90", "/bill.png?w=970&h=250": "/bill.png?w=300&h=250", "/old-800x600.png": "/old-600x800.png",
 	}
 	same := map[string]string{
 		"/a.png?w=1280": "/a.png?w=1920", "/b.png?w=1264": "/b.png?w=1904", "/c.png?w=1300": "/c.png?w=400", "/d.png?w=640&h=360": "/d.png?w=960&h=540",
 		"/e-1280x720.png": "/e-1920x1080.png", "/f-1280x800.png": "/f-1920x969.png", "/fill/w_1280,h_511/g.png": "/fill/w_1920,h_640/g.png",
 		"/h.png?h=800": "/h.png?h=1080", "/i.png?w=2560": "/i.png?w=3840", "/j.png?w=300&dpr=1": "/j.png?w=300&dpr=2", "/k/w_1280,q_80/k.png": "/k/w_1920,q_90/k.png",
 		"/list-300x200.png": "/list-768x512.png", "/pics/close-100w.png": "/pics/close-200w.png",
+		"/body.png?w=1264&h=800": "/body.png?w=1904&h=958", "/margins.png?w=1240&h=720": "/margins.png?w=1880&h=878",
+		"/half.png?w=640&h=400": "/half.png?w=960&h=479", "/screen.png?w=800&h=600": "/screen.png?w=1920&h=1080",
+		"/most.png?w=1024&h=400": "/most.png?w=1536&h=400", "/side.png?w=1030": "/side.png?w=1670", "/body-1264x800.png": "/body-1904x958.png",
+		"/lower.png?w=1240&h=720": "/lower.png?w=1240&h=600",
 	}
 	const page = `<base href="/pics/"><img src="/sale-300x250.png"><img src="/sale-728x90.png">
 <picture><source srcset="/art-900x300.png"><img src="/art-300x300.png"></picture>

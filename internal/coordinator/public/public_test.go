@@ -67,6 +67,18 @@ func newspaper() http.Handler {
 			io.WriteString(w, strings.Repeat(" ", 1500)+"the end")
 		case "/illustrated":
 			io.WriteString(w, `<img src="/picture">`)
+		case "/framing":
+			io.WriteString(w, strings.Repeat("We meet on Mondays. ", 50)+`<iframe src="http://forum.test/illustrated"></iframe><img src="http://files.test/picture">
+<iframe src="http://ads.test/prying"></iframe><a href="http://files.test/long">a link</a>`)
+		case "/frameset":
+			io.WriteString(w, `<frameset><frame src="http://host.test/long"></frameset>`)
+		case "/styled":
+			io.WriteString(w, `<link rel="stylesheet" href="http://files.test/style.css">`)
+		case "/style.css":
+			w.Header().Set("Content-Type", "text/css")
+			io.WriteString(w, `body { background: url(/paper.png) }`)
+		case "/prying":
+			io.WriteString(w, `<iframe src="http://files.test/long"></iframe>`)
 		case "/picture":
 			w.Header().Set("Content-Type", "image/gif")
 			io.WriteString(w, "GIF89a")

@@ -48,20 +48,39 @@ func (p picture) extent() (width, height float64) {
 	return width, height
 }
 
-// windowsOf returns the widths that the window of a capture's crawl may have had. An import does not say, so it gets the usual screens'.
-func windowsOf(c *collection.Capture) []float64 {
+// A window is the size of a browser's window or screen.
+type window struct{ width, height float64 }
+
+// crawlsScreen is what headless Chromium reports as its screen, whatever its window.
+var crawlsWindow, crawlsScreen = window{crawl.WindowWidth, crawl.WindowHeight}, window{800, 600}
+
+// windowsOf returns the windows that a capture's crawl may have had. An import does not say, so it gets the usual ones.
+func windowsOf(c *collection.Capture) []window {
 	if c.IsImported() {
-		return []float64{crawl.WindowWidth, 1360, 1366, 1400, 1440, 1920}
+		return []window{crawlsWindow, {1360, 1020}, {1366, 768}, {1400, 900}, {1440, 900}, {1920, 1080}}
 	}
-	return []float64{crawl.WindowWidth}
+	return []window{crawlsWindow}
 }
 
-// followsFrom reports whether a page can have made a width from a window's: all of it but for its margins,
+// A leeway says what a page may have made of a side of the window.
+type leeway struct {
+	least  float64 // the share that its margins leave
+	shares []float64
+}
+
+var (
+	// A size in a file's name is mostly fixed, and many fixed sizes lie near a window's by chance.
+	narrow = leeway{0.9, []float64{1. / 4, 1. / 3, 1. / 2, 2. / 3, 3. / 4}}
+	// A size in a folder or a query goes to a service that makes any. This allows for a sidebar, and for tenths.
+	wide = leeway{0.765, append([]float64{0.3, 0.4, 0.6, 0.7}, narrow.shares...)}
+)
+
+// allows reports whether a page can have made a length from a window's side: all of it but for its margins,
 // that rounded up to a hundred, twice that for a sharper screen, or the share of some columns.
-func followsFrom(window, width float64) bool {
-	fills := func(width float64) bool { return 0.9*window <= width && width <= 100*math.Ceil(window/100) }
-	isShare := func(share float64) bool { return math.Abs(width-share*window) < 1 }
-	return fills(width) || fills(width/2) || slices.ContainsFunc([]float64{1. / 4, 1. / 3, 1. / 2, 2. / 3, 3. / 4}, isShare)
+func (l leeway) allows(side, length float64) bool {
+	fills := func(length float64) bool { return l.least*side <= length && length <= 100*math.Ceil(side/100) }
+	isShare := func(share float64) bool { return math.Abs(length-share*side) < 1 }
+	return fills(length) || fills(length/2) || slices.ContainsFunc(l.shares, isShare)
 }
 
 // followsWindow reports whether a saved picture's URL has the crawl's window where the wanted one has something else.
@@ -71,19 +90,32 @@ func followsWindow(c *collection.Capture, wanted picture) bool {
 	newWidth, newHeight := wanted.extent()
 	_, density := saved.size()
 	_, newDensity := wanted.size()
+	isMade, room := !saved.hasSizeInFileName(), narrow
+	if isMade {
+		room = wide
+	}
+	var widthFollows, heightFollows bool
+	for _, w := range windowsOf(c) {
+		follows := room.allows(w.width, width)
+		widthFollows = widthFollows || follows
+		heightFollows = heightFollows || (follows || width == 0) && (height == crawl.WindowHeight || isMade && room.allows(w.height, height))
+	}
+	if isMade && width == crawlsScreen.width {
+		widthFollows, heightFollows = true, heightFollows || height == crawlsScreen.height
+	}
 	switch {
 	case width == newWidth && height == newHeight: // Only the screens differ.
 		return density != newDensity && (max(density, 1) == 1 || c.IsImported())
 	case width == newWidth:
-		return height == crawl.WindowHeight && newHeight > 0 && (width == 0 || width == crawl.WindowWidth)
+		return heightFollows && newHeight > 0 && (wanted.tried.nth == 0 || height == crawl.WindowHeight)
 	case newWidth == 0, wanted.tried.nth > 0 && width != crawl.WindowWidth: // Nothing marks that number as a size.
 		return false
-	case width == crawl.WindowWidth && (height == crawl.WindowHeight || !saved.hasSizeInFileName()):
+	case width == crawl.WindowWidth && isMade:
 		return true
 	}
-	// Many fixed pictures have such a width by chance. Those that follow a window also keep their height, or their shape.
+	// Many fixed pictures have such a width by chance. Those that follow a window do so in their height too, or keep that, or their shape.
 	keepsShape := height == newHeight || math.Abs(height*newWidth-newHeight*width) <= max(width, newWidth)
-	return keepsShape && slices.ContainsFunc(windowsOf(c), func(window float64) bool { return followsFrom(window, width) })
+	return widthFollows && (heightFollows || keepsShape)
 }
 
 // hasSizeInFileName is false of the URLs by which services make a picture in any size, and which have that in a folder or the query.
@@ -120,10 +152,18 @@ func (r *request) choicesBeside(ctx context.Context, page, url string, at time.T
 		return nil, nil
 	}
 	c, err := r.nearest(ctx, index.Named(page), at, r.isListed)
-	if err == errNotArchived || err == nil && !c.IsHTML() {
+	if err == errNotArchived {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
+	}
+	return r.choicesOf(ctx, c, url)
+}
+
+// choicesOf is choicesBeside for a capture. It returns none unless an element of that has the URL as a source.
+func (r *request) choicesOf(ctx context.Context, c *collection.Capture, url string) (map[string]bool, error) {
+	if !c.IsHTML() {
+		return nil, nil
 	}
 	saved, _, err := r.resolve(c)
 	if err == errNotArchived {
