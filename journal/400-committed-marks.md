@@ -29,6 +29,10 @@ An idle cluster always ends with a snapshot that nobody announces. So a restore 
 
 If both copies of the last object are lost, its mark cannot be read. A disk that has too few revisions for it waits for the operator, as before. Any other is judged by the object before it.
 
+## What the marks uncovered
+Each try at a snapshot now has a name of its own, also in a simulation whose ledger is idle. In 8 of 120 runs, `TestRoomForOneMoreSnapshotOutlastsAnyNumberOfRestarts` then confirmed nothing.
+Two abandoned snapshots filled the room for one. Each try deleted the older, stored one copy, and was abandoned in turn. A leader's pulses gave real clusters such names before, too. An upload now makes room once for each copy.
+
 ## Cost
 One more write of the ledger for each object, before its upload. That is ten to fifty writes a second, and one round of raft in each confirmation.
 

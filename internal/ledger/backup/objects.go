@@ -171,13 +171,16 @@ func (s objects) put(ctx context.Context, o object, b body) error {
 		return err
 	}
 	lacking, err := s.putCopies(ctx, o.names(), data)
-	if !errors.Is(err, store.ErrFull) {
-		return err
+	// Room is made for each copy, since the last abandoned snapshot may go only once a copy of this one is there.
+	for range o.names() {
+		if !errors.Is(err, store.ErrFull) {
+			break
+		}
+		if again, failure := s.makeRoom(ctx, o); !again || failure != nil {
+			return errors.Join(err, failure)
+		}
+		lacking, err = s.putCopies(ctx, lacking, data)
 	}
-	if again, failure := s.makeRoom(ctx, o); !again || failure != nil {
-		return errors.Join(err, failure)
-	}
-	_, err = s.putCopies(ctx, lacking, data)
 	return err
 }
 
