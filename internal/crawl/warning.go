@@ -230,8 +230,8 @@ func (c WarningCode) Advice() string {
 	case WarnFileBroken:
 		return "These files are kept as they came, but could not be indexed to the end, so some of their captures are missing. The import's list of files says where each file is broken. If you have a sound copy of a file, import the copy."
 	case WarnFileUnlisted:
-		return "The list counts more files than its pages name, also when they are read with another page_size, so files may be missing. " +
-			"Delete this import, and import the list with a page_size that has room for all its files. If that warns too, ask whoever runs the list's server."
+		return "The list counts more files than its pages name, also when they are read in other sizes, so files may be missing. " +
+			"Delete this import, and import the list by a URL that asks for all its files on one page. If that warns too, ask whoever runs the list's server."
 	case WarnFileMissing:
 		return "These files are not kept, because they could not be fetched or differ from what their list says. The import's list of files gives the reason for each. Once the cause is mended, import the list again. The new import fetches only the missing files."
 	case WarnDamaged:

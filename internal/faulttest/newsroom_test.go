@@ -337,8 +337,9 @@ func (n *newsroom) serve(node string, conn net.Conn) {
 			o.asked[path]++
 		}
 		o.askers[node], o.began = true, append(o.began, time.Now())
+		latency := cmp.Or(o.latency, 10*ms)
 		n.mu.Unlock()
-		time.Sleep(cmp.Or(o.latency, 10*ms))
+		time.Sleep(latency)
 		fmt.Fprint(conn, head+body)
 	}
 }
