@@ -8,9 +8,9 @@ Status: partly mended
 
 **Cause.** A booth refused all that lay at another seed's domain, and any HTML of another host that was not fetched as an embed. But a record names only the first way to a URL, which may be a seed. And a frame that is a page's only content counts as a redirect.
 
-**Fix.** A booth at a seed's domain now gets what its host's pages embed. The evidence is the way that the record names, or a `src` or `srcset` in the saved page. A redirect or a link is none. A booth elsewhere gets nothing more, since a stranger's page could name whatever it wants to read.
+**Fix.** A booth at a seed's domain now gets what its host's pages embed. The evidence is the way that the record names, or an embed in the saved page. A link is none, and a redirect only if it is embedded itself. A booth elsewhere gets nothing more, since a stranger's page could name whatever it wants to read.
 
-**What remains.** There is no evidence for a file at another seed's domain that was first met elsewhere, and that only a script, a style sheet or a frame asks for. An import has no seeds, so nothing tells its own pages from strangers', and they lack their frames of other hosts.
+**What remains.** There is no evidence for a file at another seed's domain that was first met elsewhere, and that the page does not name, such as one that a script asks for. An import has no seeds, so nothing tells its own pages from strangers', and they lack their frames of other hosts.
 
 **Cost.** Such a request reads the page that asks. One seed's page can read a page of another seed of its crawl by framing it.
 

@@ -25,6 +25,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/web/links"
 )
 
 // boothField has the booth of a frame, both in its answer and in the requests that it relays.
@@ -138,19 +139,33 @@ func (r *request) isEmbeddedAtHome(c *collection.Capture, asker string, nesting 
 		})
 		if err == errNotArchived {
 			continue
+		} else if err == nil && parent.Status/100 == 3 { // A redirect at home may lead the whole tab away, so it is no evidence.
+			embeds = !isAtHome && from == via
 		} else if err == nil && !embeds {
-			var named map[string]bool
-			named, err = r.choicesOf(r.ctx, parent, c.URL)
-			embeds = len(named) > 0
+			embeds, err = r.namesAsEmbed(parent, c.URL)
 		}
 		if embeds && !isAtHome && err == nil {
-			embeds, err = r.isEmbeddedAtHome(parent, "", nesting-1)
+			embeds, err = r.isEmbeddedAtHome(parent, asker, nesting-1)
 		}
 		if embeds || err != nil {
 			return err == nil, err
 		}
 	}
 	return false, nil
+}
+
+// namesAsEmbed reports whether a saved page has a URL among its embeds.
+func (r *request) namesAsEmbed(page *collection.Capture, url string) (names bool, err error) {
+	wanted := index.PageOf(url)
+	err = r.readPage(r.ctx, page, func(text []byte, contentType string) {
+		room := maxListingBytes // for the URLs, which a long base can make larger than the page
+		doc := links.Document{URL: page.URL, ContentType: contentType, Body: text, Unrendered: true, Proceed: func() bool { return !names && room > 0 }}
+		new(links.Finder).Find(doc, func(found []byte, hop crawl.Hop) {
+			room -= len(found)
+			names = names || room > 0 && hop == crawl.HopEmbed && index.PageOf(string(found)) == wanted
+		})
+	})
+	return names, err
 }
 
 // belongsTo reports whether a capture is a crawl's own, a file of its other tries, or an embed that it has left to an earlier run.
@@ -172,6 +187,7 @@ func (r *request) belongsTo(own *ledger.Crawl, c *collection.Capture) (bool, err
 func domainOf(url string) string { return crawl.RegisteredDomain(weburl.Host(url)) }
 
 // hasSeedAt reports whether a crawl has a seed at a domain, and so may have been signed in there.
+// An added seed counts if the session went to it. No other secret goes to those.
 func hasSeedAt(c *ledger.Crawl, domain string) bool {
 	isThere := func(seed string) bool {
 		return strings.Contains(seed, domain) && domainOf(seed) == domain
@@ -180,7 +196,7 @@ func hasSeedAt(c *ledger.Crawl, domain string) bool {
 	if c.Spec.IsRetry() { // Its own are the URLs that had failed.
 		seeds = c.Spec.Retry.Seeds
 	}
-	return slices.ContainsFunc(seeds, isThere)
+	return slices.ContainsFunc(seeds, isThere) || slices.ContainsFunc(c.Spec.SessionAlsoAt, func(origin string) bool { return isThere(origin + "/") })
 }
 
 // firstTry returns the id that a crawl shares with its retries.

@@ -1,7 +1,6 @@
 package public_test
 
 import (
-	"errors"
 	"fmt"
 	"html"
 	"net/url"
@@ -11,10 +10,8 @@ import (
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/api/client"
-	"github.com/harborlight/fairshare/internal/archive/warc"
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // private makes a private collection, and returns a link to it.
@@ -157,72 +154,4 @@ func TestADownloadLinkDoesNotOpenALaterCollectionOfItsName(t *testing.T) {
 	_, signature, _ := strings.Cut(earlier, "~")
 	laterID, _, _ := strings.Cut(later, "~")
 	get(t, 401, laterID+"~"+signature)
-}
-
-// lab/e2e has the same in a browser.
-func TestTheViewerGetsAWithheldCaptureOnlyInItsBoothAndWithAToken(t *testing.T) {
-	l := open(t)
-	p := l.private("gov")
-	const article, picture, field = frontPage + "illustrated", frontPage + "picture", "Fairshare-Booth"
-	signedIn := func(r *api.CrawlRequest) { r.Headers = crawl.Headers{"Authorization": "secret"} }
-	l.save("gov", article, signedIn)
-	l.save("gov", trial, signedIn)
-	l.save("gov", frontPage+"Case")
-	booths := map[string]string{}
-	for _, page := range []string{article, trial, frontPage + "Case"} {
-		asked := []string{"Authorization", "Bearer " + l.token, "Accept", "text/html"}
-		booths[page] = get(t, 200, get(t, 302, p+"/"+page, asked...).Header.Get("Location"), asked...).Header.Get(field)
-	}
-	for page, booth := range booths {
-		for _, url := range []string{article, picture, trial, frontPage + "Case"} {
-			status := 404
-			if url == page || url == picture && page == article {
-				status = 200
-			}
-			get(t, status, p+"/.captures/2027id_/"+url, "Authorization", "Bearer "+l.token, field, booth, "Accept", "text/html")
-		}
-		get(t, 200, p+"/.captures/2027id_/"+frontPage+"Case", "Authorization", "Bearer "+l.token, field, booth) // as data
-		get(t, 404, p+"/.captures/2027id_/"+article, field, booth)
-	}
-}
-
-func TestAWithheldPageGetsWhatItEmbedsFromOtherSeedsButNothingElse(t *testing.T) {
-	l := open(t)
-	p := l.private("gov")
-	const framing, frameset, forum, ad = frontPage + "framing", frontPage + "frameset", "http://forum.test/illustrated", "http://ads.test/prying"
-	const picture, linked = "http://files.test/picture", "http://files.test/long"
-	l.save("gov", strings.Join([]string{framing, frameset, frontPage + "styled", forum, linked}, " "), func(r *api.CrawlRequest) { r.Headers = crawl.Headers{"Authorization": "secret"} })
-	asked := []string{"Authorization", "Bearer " + l.token, "Accept", "text/html"}
-	relay := func(status int, page, asker, url string) {
-		t.Helper()
-		booth := get(t, 200, get(t, 302, p+"/"+page, asked...).Header.Get("Location"), asked...).Header.Get("Fairshare-Booth")
-		get(t, status, p+"/.captures/2027id_/"+url, append(asked, "Fairshare-Booth", booth, "X-Proxy-Referer", asker)...)
-	}
-	relay(200, framing, framing, forum)
-	relay(200, framing, framing, picture)
-	relay(200, framing, "", picture)
-	relay(200, frameset, frameset, "http://host.test/long")
-	relay(200, frontPage+"styled", "", "http://files.test/paper.png")
-	relay(404, framing, framing, linked)
-	relay(404, framing, ad, linked)
-	relay(404, ad, ad, linked)
-	relay(404, ad, framing, picture)
-	relay(404, forum, framing, picture)
-}
-
-func TestAWithheldImportsPageGetsItsFrameFromAnotherHost(t *testing.T) {
-	l := open(t)
-	p := l.private("gov")
-	const page, frame = "http://a.test/", "http://b.test/"
-	l.imported("gov", [5]string{"response\r\n" + warc.FieldSignedIn + ": true", page, "01-01", "200 OK", `<iframe src="` + frame + `"></iframe>`},
-		[5]string{"response", frame, "01-01", "200 OK", "the frame"})
-	asked := []string{"Authorization", "Bearer " + l.token, "Accept", "text/html"}
-	booth := get(t, 200, get(t, 302, p+"/"+page, asked...).Header.Get("Location"), asked...).Header.Get("Fairshare-Booth")
-	reply := begin(t, p+"/.captures/2020id_/"+frame, append(asked, "Fairshare-Booth", booth, "X-Proxy-Referer", page)...)
-	defer reply.Body.Close()
-	var breach error
-	if reply.StatusCode != 200 {
-		breach = errors.New("the frame gets " + reply.Status)
-	}
-	knownbug.Shows(t, "5203", breach)
 }

@@ -157,26 +157,28 @@ func (r *request) choicesBeside(ctx context.Context, page, url string, at time.T
 	} else if err != nil {
 		return nil, err
 	}
-	return r.choicesOf(ctx, c, url)
+	var choices map[string]bool
+	err = r.readPage(ctx, c, func(text []byte, _ string) { choices = choicesIn(text, c.URL, index.PageOf(url)) })
+	return choices, err
 }
 
-// choicesOf is choicesBeside for a capture. It returns none unless an element of that has the URL as a source.
-func (r *request) choicesOf(ctx context.Context, c *collection.Capture, url string) (map[string]bool, error) {
+// readPage calls read with the start of a capture's HTML, if it has any, and charges the reader for that.
+func (r *request) readPage(ctx context.Context, c *collection.Capture, read func(text []byte, contentType string)) error {
 	if !c.IsHTML() {
-		return nil, nil
+		return nil
 	}
 	saved, _, err := r.resolve(c)
 	if err == errNotArchived {
-		return nil, nil
+		return nil
 	} else if err != nil {
-		return nil, err
+		return err
 	}
 	response := bytes.NewBufferString("HTTP/1.1 200 OK\r\nContent-Encoding: " + saved.Header.Get("Content-Encoding") + "\r\n\r\n")
 	_, _ = response.ReadFrom(io.LimitReader(saved.Payload, maxListingBytes)) // What came before a failure still counts.
 	began := time.Now()
 	_, _, text := fetch.ParseSaved(response.Bytes(), maxListingBytes)
-	choices := choicesIn(text, c.URL, index.PageOf(url))
-	return choices, r.account.pay(ctx, min(time.Since(began), 100*turn))
+	read(text, saved.Header.Get("Content-Type"))
+	return r.account.pay(ctx, min(time.Since(began), 100*turn))
 }
 
 // afterDescriptor matches what stands before a URL in a srcset that has no space after its commas.
