@@ -67,6 +67,22 @@ func sessionsBeside(consent cookies.List) cookies.List {
 	return nil
 }
 
+// lacksConsent reports whether a task goes without a session that has come with a consent.
+func (p *jars) lacksConsent(t *task) bool {
+	return len(sessionsBeside(p.cookies.For(cookies.Consenting, t.host.name))) > 0 &&
+		p.hasOwnVisitor(t) && !wasTurnedAway(t) && !t.item.Details.IsBehindNotice()
+}
+
+// askBehindNotice takes a response that is being saved. If that is a notice, and its visitor has gone without the session
+// that came with the consent, then the site may keep the consent there. The page is asked for again, with that session.
+func (p *jars) askBehindNotice(t *task, result *wire.Result) {
+	if result.AsksConsent && p.lacksConsent(t) && !t.item.IsTarget() {
+		var again crawl.LinksBuilder
+		again.AddLink(crawl.Link{URL: []byte(t.item.URL), Hop: crawl.HopRedirect, Details: crawl.Details("").With(crawl.Apart, crawl.BehindNotice)})
+		result.Links = append(slices.Clip(result.Links), again.Links()...)
+	}
+}
+
 // passWall returns the details for the target of a redirect, which lies behind a notice if the redirect does.
 func (p *jars) passWall(now time.Time, from crawl.Entry, result *wire.Result, target crawl.Details) crawl.Details {
 	if !from.Details.IsBehindNotice() {

@@ -47,6 +47,7 @@ type chainsNeeds struct {
 		addLinks(from crawl.Entry, links crawl.Links) int64
 	}
 	jars interface {
+		askBehindNotice(t *task, result *wire.Result)
 		askWithInnerCookies(now time.Time, t *task, target string) bool
 		handOnIDs(now time.Time, t *task, result *wire.Result)
 		hasOwnVisitor(t *task) bool

@@ -37,7 +37,7 @@ func (g gap) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func wantFiles(t *testing.T, web *scriptedWeb, files int) {
+func wantFiles(t *testing.T, web *scriptedWeb, files int, warnings ...crawl.WarningCode) {
 	t.Helper()
 	done := web.Finished(t, localtest.Hasty("http://a.test/"))
 	asked := web.take("GET ")
@@ -46,7 +46,7 @@ func wantFiles(t *testing.T, web *scriptedWeb, files int) {
 			t.Errorf("it lacks the file %d", n)
 		}
 	}
-	if len(done.Warnings) > 0 || t.Failed() {
+	if len(done.Warnings) != len(warnings) || slices.ContainsFunc(warnings, func(code crawl.WarningCode) bool { return !warns(done, code) }) || t.Failed() {
 		t.Errorf("it asked for %q, and warns %+v", asked, done.Warnings)
 	}
 }
@@ -162,17 +162,25 @@ func TestAConsentGivesThePagesNoCommonSession(t *testing.T) {
 }
 
 func TestAConsentThatASiteKeepsInItsSessionReachesAllPages(t *testing.T) {
+	t.Run("alone", func(t *testing.T) { passWallWithSession(t, false) })
+	t.Run("beside another cookie", func(t *testing.T) { passWallWithSession(t, true, crawl.WarnCookiesForgotten) })
+}
+
+func passWallWithSession(t *testing.T, withLanguage bool, warnings ...crawl.WarningCode) {
 	site := gap{1, map[string]string{"/": prose + `<a href=/inner>More</a>`, "/inner": prose + `<a href=/want/0>Minutes</a>`}}
 	wantFiles(t, newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
 		if _, err := r.Cookie("PHPSESSID"); r.URL.Path == "/accept" {
 			http.SetCookie(w, &http.Cookie{Name: "PHPSESSID", Value: "7f3a9c1e55d2", Path: "/"})
+			if withLanguage {
+				http.SetCookie(w, &http.Cookie{Name: "lang", Value: "en", Path: "/"})
+			}
 			http.Redirect(w, r, "/", http.StatusFound)
 		} else if err != nil && site.pages[r.URL.Path] != "" {
 			io.WriteString(w, `<!DOCTYPE html><div><p>We use cookies.</p><a href="/accept">Accept</a></div>`)
 		} else {
 			site.ServeHTTP(w, r)
 		}
-	}), site.files)
+	}), site.files, warnings...)
 }
 
 func TestOnlyACheckGivesItsCookiesToOtherPages(t *testing.T) {

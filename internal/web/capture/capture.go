@@ -30,9 +30,11 @@ type Provenance struct {
 	Lease      string // PARTITION/TOKEN
 	Charset    string // of the document that embeds it; see links.Document
 	Unrendered bool   // likewise
-	SignedIn   bool   // as crawl.Spec.IsSignedIn
-	WasEmbed   bool   // as crawl.Retry.WasEmbed
-	Cookie     string // that the site had set for its request, unless the crawl is signed in
+
+	LacksConsent bool   // as in wire.Task
+	SignedIn     bool   // as crawl.Spec.IsSignedIn
+	WasEmbed     bool   // as crawl.Retry.WasEmbed
+	Cookie       string // that the site had set for its request, unless the crawl is signed in
 
 	// In a crawl that is signed in, Redact takes the secrets out of a response's head, and Storage is for a viewer: see package signin.
 	Redact    func(head string) string
@@ -194,7 +196,7 @@ func Search(x *fetch.Exchange, p Provenance, scope *crawl.Scope, proceed func() 
 	}
 	if !from.IsEmbed() && s.isChallenge(x, doc, &found) { // A frame with a test may be a part of a form.
 		found.Entry.Kind = index.KindChallenge
-	} else if !isLeaf && asksConsent(from, x.Status, doc) {
+	} else if !isLeaf && asksConsent(p, x.Status, doc) {
 		found.Entry.Kind = index.KindConsent
 	} else if !summary.IsList && x.Status/100 == 2 && isNotice(summary.Title) {
 		found.Entry.Kind = index.KindNotice
