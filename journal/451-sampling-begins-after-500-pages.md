@@ -11,6 +11,8 @@
 | warn under `not_rendered` | most large crawls would have that warning, and it would hide a missing renderer |
 | **run the first 500, and warn under a code of its own** | |
 
+**The cost.** A WordPress site of 136 pages takes five times the CPU and 2.4 times the wait. A Next.js site of 35 pages costs what it did. [452](452-what-the-fixes-of-format-15-cost.md) has the runs.
+
 **What went.** The log no longer has classes. `passedover.go`, which stored them only to decide whether to warn, is deleted. The log has one number, so a crawl that moves does not begin its 500 anew. A crawl of format 14 that is running at the upgrade runs 500 more pages, and does not warn of those that it had passed over before.
 
 **Tests that were replaced.** Those of sampling now start as if 500 pages had been run, and demand the warning with the exact count where they demanded none: `TestAutoRendersOnlyWhereThatMayFindSomething`, `TestAutoWarnsOfThePagesThatItPassedOverAndGoesOnOnceASampleFindsSomething`, `TestAutoRendersThePagesThatHaveWhatTheirScriptsLookFor`, `TestALookAlikeThatGivesItsScriptsSomethingElseIsRendered`, `TestAdvertisingIsSampledAndTheAdviceGetsAllOfIt`, `TestACancelWouldCountWaitingLookAlikesAsSampled` and the test of the advice. The case of `not_rendered` in `TestAUserWhoFollowsAWarningsAdviceGetsThePage` has always started a renderer, and now looks for that advice. The two tests of a new holder's explanations became `TestANewHolderKeepsTheCountOfSampledPagesAndRunsThoseWithAGallery`. An independent check found the first forms of that test, and of those of advertising and of the cancel, weaker than the old ones. They were made stricter.

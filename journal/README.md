@@ -310,6 +310,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 442 | [A replica outlasts its deleted keys](442-deleted-keys-in-a-replica.md) |
 | 450 | [Dividing a shared schedule](450-dividing-a-shared-schedule.md) |
 | 451 | [Sampling begins after 500 pages](451-sampling-begins-after-500-pages.md) |
+| 452 | [What the fixes of format 15 cost](452-what-the-fixes-of-format-15-cost.md) |
 | 400 | [Bootstrap tells histories apart by committed marks](400-committed-marks.md) |
 | 401 | [Recovery under steady slowness](401-recovery-under-steady-slowness.md) |
 | 410 | [An answer waits for all of its tenant's changes](410-answers-wait-for-their-tenant.md) |
