@@ -269,3 +269,26 @@ func TestAPartThatIsMovedBeforeItsListEndsIsSettledInItsNewCollection(t *testing
 		})
 	}
 }
+
+func TestAPausedImportIsNotPublicUntilAllPartsOfItsRepeatHaveEnded(t *testing.T) {
+	t.Parallel()
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		const first = "http://old.test/0"
+		o := n.offerPages(10)
+		c := n.importList(o, `, "delay_ms": 2000`)
+		n.awaitSaved(&c, 1)
+		n.edit(func() {
+			for path := range o.special {
+				o.broken[path] = http.StatusUnauthorized
+			}
+		})
+		n.awaitImport(&c, crawl.Paused)
+		n.edit(func() { clear(o.broken) })
+		for part := 1; part <= 2; part++ {
+			n.awaitImport(new(n.importList(o, fmt.Sprintf(`, "part": %d, "parts": 2`, part))), crawl.Finished)
+			if time.Sleep(time.Minute); n.isPublic(first) != (part == 2) {
+				n.Errorf("after part %d the page is public: %v", part, part != 2)
+			}
+		}
+	})
+}

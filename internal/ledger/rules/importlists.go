@@ -62,6 +62,7 @@ func (s *Crawls) withholdWithList(t *Tx, id string, record *wire.CrawlRecord, he
 		t.depend(keyHead + other.id)
 		signedIn, isOpen = signedIn || other.head.Position.GetImport().GetSignedIn(), isOpen || !other.state().Ended()
 	}
+	isOpen = isOpen || isRepeatIncomplete(c, siblings)
 	for _, other := range siblings {
 		state := other.head.Position.GetImport()
 		hasReadAll := other.state() == crawl.Finished && other.spec.Import.Parts <= 1 // What the list has gained since says nothing about it.
@@ -71,6 +72,19 @@ func (s *Crawls) withholdWithList(t *Tx, id string, record *wire.CrawlRecord, he
 		}
 	}
 	return withMarks(head, signedIn, isOpen && !signedIn)
+}
+
+// isRepeatIncomplete reports whether a part belongs to the repeat of a cancelled import, and not all its fellows have been made.
+// A part that passes over all its files can end before the next is submitted.
+func isRepeatIncomplete(part *crawlState, siblings []*crawlState) bool {
+	made, isRepeat := map[int]bool{part.spec.Import.Part: true}, false
+	for _, other := range siblings {
+		isRepeat = isRepeat || other.state() == crawl.Cancelled && other.head.Position.GetImport().GetAwaitsList()
+		if other.spec.Import.Parts == part.spec.Import.Parts {
+			made[other.spec.Import.Part] = true
+		}
+	}
+	return isRepeat && len(made) < part.spec.Import.Parts
 }
 
 func (s *Crawls) settleSibling(t *Tx, c *crawlState, signedIn bool) {
