@@ -1,0 +1,30 @@
+# 453. The independent checks of format 15
+
+Three checks tried format 14 for new bugs, and six tried the fixes. Each drove the unchanged program as separate processes, on three cores of a busy machine, for about half an hour. The [files of the bugs](bugs) say what became of each find.
+
+## The system
+| part | finds | what held |
+|---|---|---|
+| the core, with a record of clients' calls | 5100 to 5105 | 2,778 crawls, 172,510 calls and 188 faults, while limits and seeds changed. No count fell, and no saved page was fetched again. The end of an Object Lock on MinIO |
+| clients and connectors | 5120 to 5132 | 280,100 imported captures under 57 kills. 327 downloads and their events |
+| the operator's tools | 5140 to 5146 | 217 crawls among 33 drains, replacements and restores. Stores of formats 9, 11 and 13 on empty disks |
+
+## The fixes
+| fixes | finds | of those, caused by a fix |
+|---|---|---|
+| marks, leases and confirmed answers | 5160 to 5164 | 4 |
+| pruning, tables and the replica | 5180 to 5183 | 1 |
+| sign-in, links, replay and sites | 5200 to 5207 | 5, and a part of 5201 |
+| capture | 5220 to 5228 | 8 |
+| imports, PDFs, quotas and added seeds | 5240 to 5242 | 2 |
+| the mends of all those | 5260 to 5264 | 4 |
+
+**24 of those 34 finds came of a fix.** Most lay where a fix had put one guess in place of another: which cookie is a session, which button is the same, and which embed is a page's own. The fixes that removed a rule, such as those of pruning, caused none in the rule's own place.
+
+The checks also compared each replaced test with its old form. They found about ten weaker, and most of those were made strict again.
+
+## What no check has tried
+- The mends of 5241 and of 5260 to 5263, and the last changes to the ledger's snapshots.
+- The fixes of 4401, 4405, 4702, 4703, 4807, 5121, 5122, 5126, 5127, 5129, 5131 and 5141 to 5145, other than by their own scripts and tests.
+- A contained panic, on the real program.
+- The record of clients' calls against every promise, after the last fix.
