@@ -274,7 +274,6 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 371 | [Less for the gate to do at each host of a national crawl](371-less-for-the-gate.md) |
 | 372 | [Why a national crawl fetched only one page of each host](372-one-page-of-each-host.md) |
 | 388 | [The last check of format 14](388-the-last-check-of-format-14.md) |
-| 420 | [Nothing is erased because another capture resembles it](420-nothing-is-erased-for-a-likeness.md) |
 | 275 | [A backlog keeps claims](275-a-backlog-keeps-claims.md) |
 | 293 | [A record of the links and embeds that scripts add](293-what-else-scripts-add.md) |
 | 342 | [A backlog names the crawls that were moved in](342-a-backlog-names-its-arrivals.md) |
@@ -292,11 +291,6 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 345 | [A site is stored as a schedule](345-a-site-is-a-schedule.md) |
 | 340 | [The old bugs, checked on format 14](340-old-bugs-checked-on-format-14.md) |
 | 353 | [A collection as one WACZ](353-a-collection-as-one-wacz.md) |
-| 430 | [A browser has one user, and a person is a subject](430-one-user-in-a-browser.md) |
-| 431 | [A withheld page runs in a booth of its own](431-booths-for-withheld-pages.md) |
-| 432 | [A download names the edition of its collection](432-editions-of-a-collection.md) |
-| 433 | [Another size of a picture needs evidence](433-evidence-for-another-size.md) |
-| 435 | [An edition has a roll of its crawls](435-a-roll-of-an-editions-crawls.md) |
 | 362 | [Single sign-on keeps no state, and gives each tenant a page of its own](362-single-sign-on.md) |
 | 363 | [A deleted tenant is a mark, and the leader deletes its things as a user would](363-deleting-a-tenant.md) |
 | 364 | [Testing an image, a Compose file and a chart without an engine](364-containers-without-an-engine.md) |
@@ -304,17 +298,24 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 355 | [Slow downloads and imports](355-slow-downloads-and-imports.md) |
 | 358 | [Usage by month](358-usage-by-month.md) |
 | 359 | [The audit trail](359-the-audit-trail.md) |
-| 443 | [Frames, rows and PDFs count by what they take](443-bytes-and-not-items.md) |
-| 440 | [Any key makes a low tree, and tall tables are read whole](440-tall-tables.md) |
-| 441 | [A panic fails only its own work](441-containing-panics.md) |
-| 442 | [A replica outlasts its deleted keys](442-deleted-keys-in-a-replica.md) |
-| 450 | [Dividing a shared schedule](450-dividing-a-shared-schedule.md) |
-| 451 | [Sampling begins after 500 pages](451-sampling-begins-after-500-pages.md) |
-| 452 | [What the fixes of format 15 cost](452-what-the-fixes-of-format-15-cost.md) |
 | 400 | [Bootstrap tells histories apart by committed marks](400-committed-marks.md) |
 | 401 | [Recovery under steady slowness](401-recovery-under-steady-slowness.md) |
 | 410 | [An answer waits for all of its tenant's changes](410-answers-wait-for-their-tenant.md) |
 | 411 | [A chain for the audit trail](411-a-chain-for-the-audit-trail.md) |
+| 420 | [Nothing is erased because another capture resembles it](420-nothing-is-erased-for-a-likeness.md) |
+| 430 | [A browser has one user, and a person is a subject](430-one-user-in-a-browser.md) |
+| 431 | [A withheld page runs in a booth of its own](431-booths-for-withheld-pages.md) |
+| 432 | [A download names the edition of its collection](432-editions-of-a-collection.md) |
+| 433 | [Another size of a picture needs evidence](433-evidence-for-another-size.md) |
+| 435 | [An edition has a roll of its crawls](435-a-roll-of-an-editions-crawls.md) |
+| 440 | [Any key makes a low tree, and tall tables are read whole](440-tall-tables.md) |
+| 441 | [A panic fails only its own work](441-containing-panics.md) |
+| 442 | [A replica outlasts its deleted keys](442-deleted-keys-in-a-replica.md) |
+| 443 | [Frames, rows and PDFs count by what they take](443-bytes-and-not-items.md) |
+| 450 | [Dividing a shared schedule](450-dividing-a-shared-schedule.md) |
+| 451 | [Sampling begins after 500 pages](451-sampling-begins-after-500-pages.md) |
+| 452 | [What the fixes of format 15 cost](452-what-the-fixes-of-format-15-cost.md) |
+| 453 | [The independent checks of format 15](453-the-checks-of-format-15.md) |
 | 460 | [The imports of one list are withheld together](460-withholding-a-list.md) |
 | 461 | [Labels for borrowed answers](461-labels-for-borrowed-answers.md) |
 
