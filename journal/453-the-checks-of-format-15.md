@@ -28,3 +28,11 @@ The checks also compared each replaced test with its old form. They found about 
 - The fixes of 4401, 4405, 4702, 4703, 4807, 5121, 5122, 5126, 5127, 5129, 5131 and 5141 to 5145, other than by their own scripts and tests.
 - A contained panic, on the real program.
 - The record of clients' calls against every promise, after the last fix.
+
+## Leads that are left
+- `TestContractOfBootstrapping/a_ledger_store_is_added` timed out once on overloaded cores, and then passed 13 times. The cause was not found. Since [5142](bugs/5142-the-earlier-snapshot-has-lost-its-pages.md), garbage waits for one more snapshot, which may narrow its margin.
+- Lowering a tenant's `max_bytes` to 1 MB just before an outage let in 8.7 MB, in one of three runs.
+- By reading, a failed page can enter a backlog too deep if its parent's shorter way was unread.
+- An imported 404 within a minute of a 200 replays as the 200.
+- Two menus with one button give 6 of their 12 combinations, without a warning.
+- `lab/promises` accepts a partial answer without checking that an outage explains it.

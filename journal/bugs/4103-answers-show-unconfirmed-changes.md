@@ -13,3 +13,5 @@ Status: mended
 **Cost.** More reads get 503 in an outage, and a program can get a partial answer.
 
 **Test.** `TestNoAnswerShowsAChangeThatTheStoreLacks` and `TestACrawlDoesNotListARetryThatTheStoreLacks` in `internal/coordinator/server`.
+
+The script that first showed the bug reads `state` from every 2xx, and so gives no verdict on a partial answer. A copy accepts such an answer only if it has no member that can change, and also demands that the repeat succeeds. The copy passes, and an independent check found it as strict.

@@ -1,6 +1,6 @@
 # 5181. `keep_days` deletes a run that format 14 had moved out of its collection
 
-Status: mended
+Status: partly mended
 
 **Found by** an independent check of the fix of [4201](4201-keep-days-destroys-captures.md).
 
