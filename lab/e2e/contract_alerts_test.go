@@ -7,8 +7,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func TestAnAlertThatAScriptAddsAndTakesAwayIsTwoChanges(t *testing.T) {
@@ -23,7 +21,7 @@ func TestAnAlertIsTwoChangesBesideAScriptThatCannotBeHad(t *testing.T) {
 	if listed := changesOfAnAlert(t, `<script src="/private/counter.js"></script>`); strings.Count(listed, ",changed,") != 2 {
 		breach = fmt.Errorf("the changes are %s", listed)
 	}
-	knownbug.Shows(t, "5202", breach)
+	showsKnownBug(t, "5202", breach)
 }
 
 // changesOfAnAlert crawls a page, which ends with some markup, while an alert comes and goes. It returns the changes as CSV.

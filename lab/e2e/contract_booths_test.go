@@ -7,8 +7,6 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
-
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // greedyScript asks for captures as a page does, and as the viewer's service worker would for any booth.
@@ -145,5 +143,5 @@ func TestAStrangersFrameInAWithheldPageReadsNoOtherWithheldPage(t *testing.T) {
 	if strings.Contains(inWithheldPage(t, web, club), "secret-minutes") {
 		breach = errors.New("the advertisement has read the minutes")
 	}
-	knownbug.Shows(t, "5207", breach)
+	showsKnownBug(t, "5207", breach)
 }

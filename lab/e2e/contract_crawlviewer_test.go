@@ -9,8 +9,6 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
-
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // storedLinks writes out all that its origin's databases have.
@@ -73,7 +71,7 @@ func TestTheScriptsOfAViewedCrawlFindNoLinkToAnother(t *testing.T) {
 	}) {
 		breach = errors.New("at the viewer's own address, a script finds the other crawl's link")
 	}
-	knownbug.Shows(t, "5060", breach)
+	showsKnownBug(t, "5060", breach)
 	same(t, "after View, a script finds the other link", findsTheOther(func(id string) string { return addresses[id] }), false)
 }
 
