@@ -23,6 +23,9 @@ Three checks tried format 14 for new bugs, and six tried the fixes. Each drove t
 
 The checks also compared each replaced test with its old form. They found about ten weaker, and most of those were made strict again.
 
+## A judge that was wrong
+`TestNoRenderIsLostWhileNodesFailAndPagesAttackTheBrowser` reported that a record had changed. Nothing was lost. The lab's digest of an archive gave the last page the size of a later record of built text with the same URL, 366 bytes in place of 2,721. The fix of 4902 writes more such records. The digest now counts only requests, responses and revisits. An independent check read that change, and found that the comparison of pages is as strict as before. That judge does not check that built text survives.
+
 ## What no check has tried
 - The mends of 5241 and of 5260 to 5263, and the last changes to the ledger's snapshots.
 - The fixes of 4401, 4405, 4702, 4703, 4807, 5121, 5122, 5126, 5127, 5129, 5131 and 5141 to 5145, other than by their own scripts and tests.

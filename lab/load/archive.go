@@ -95,12 +95,17 @@ func digestArchive(compressed io.Reader, site *web.Graph) *record.Archive {
 		buffer  = make([]byte, 32<<10)
 		url     string // of the latest record
 		size    int64  // of the latest records, which all have that URL
+		isLater bool   // The latest record is no part of an exchange. What a page's scripts have built is added long after the page.
 	)
 	err := scanWARC(compressed, func(header textproto.MIMEHeader, block io.Reader) error {
+		kind := header.Get("WARC-Type")
+		if isLater = kind != "request" && kind != "response" && kind != "revisit"; isLater {
+			return nil
+		}
 		if next := header.Get("WARC-Target-URI"); next != url {
 			url, size = next, 0
 		}
-		if kind := header.Get("WARC-Type"); kind != "response" && kind != "revisit" {
+		if kind == "request" {
 			return nil
 		}
 		page := record.Page{Ref: site.Locate(url), Truncated: header.Get("WARC-Truncated") != ""}
@@ -135,6 +140,9 @@ func digestArchive(compressed io.Reader, site *web.Graph) *record.Archive {
 		archive.Pages = append(archive.Pages, page)
 		return nil
 	}, func(member int64) {
+		if isLater {
+			return
+		}
 		size += member
 		if n := len(archive.Pages); n > 0 && archive.Pages[n-1].Ref == site.Locate(url) {
 			archive.Pages[n-1].Bytes = uint32(size)

@@ -58,3 +58,19 @@ func TestDigestTellsSoundRecordsFromDamagedOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestAPagesDigestStaysWhenRecordsOfBuiltTextFollow(t *testing.T) {
+	site := web.Site{Name: "a"}.Graph()
+	url := site.URL(web.Seed)
+	page := []string{warcRecord("request", url, "GET / HTTP/1.1\r\n\r\n"), warcRecord("response", url, "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")}
+	want := digestArchive(bytes.NewReader(compress(page...)), site).Pages
+	if len(want) != 1 || int(want[0].Bytes) != len(compress(page...)) {
+		t.Fatalf("the page alone gives %+v", want)
+	}
+	own, other := warcRecord("metadata", url, "no-text: true"), warcRecord("metadata", url+"other", "no-text: true")
+	for _, later := range [][]string{{own}, {other, own}} {
+		if got := digestArchive(bytes.NewReader(compress(slices.Concat(page, later)...)), site).Pages; !slices.Equal(got, want) {
+			t.Errorf("with %d later records it gives %+v, and without them %+v", len(later), got, want)
+		}
+	}
+}
