@@ -172,7 +172,7 @@ func (u *user) hasEnded() (ended bool) {
 }
 
 func (u *user) status(ctx context.Context, b *server.Server) (api.Crawl, error) {
-	return b.Crawls.Crawl(ctx, u.caller(), u.id)
+	return b.Crawls.Crawl(ctx, u.caller(), u.crawlID())
 }
 
 func (u *user) poll() {
