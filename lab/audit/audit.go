@@ -65,10 +65,11 @@ const never = 100 * 365 * 24 * time.Hour
 
 type auditor struct {
 	*record.Run
-	stories []*story
-	sites   [][]*story       // the crawls of each site
-	parties map[int]*commons // by host number
-	excess  []float64        // by tick: the requests that were open beyond the cluster's slots
+	stories   []*story
+	sites     [][]*story       // the crawls of each site
+	parties   map[int]*commons // by host number
+	addresses []*address       // that several hosts share, the busiest first
+	excess    []float64        // by tick: the requests that were open beyond the cluster's slots
 
 	mu     sync.Mutex
 	checks []Check
@@ -88,6 +89,7 @@ func Judge(run *record.Run) *Report {
 	}
 	each(a.stories, (*story).prepare)
 	a.gatherParties()
+	a.gatherAddresses()
 	each(a.stories, func(s *story) {
 		s.checkEnding()
 		s.checkCounts()
@@ -105,9 +107,10 @@ func Judge(run *record.Run) *Report {
 	loads := a.checkCommons()
 	report := a.measure()
 	report.Loads = loads
+	a.checkUnfinished(report)
 	a.checkSlots(report)
 	a.applyBars(report)
-	report.Checks = a.checks
+	report.Checks, report.Tail = a.checks, a.explainTail()
 	return report
 }
 
@@ -190,15 +193,18 @@ type story struct {
 	robotsRead map[int]time.Duration // by host: when that was first served
 	embedders  map[int]*commons      // by third party: the evidence of the crawl's own sites
 
-	refetches  int
-	implied    int64         // URLs that the saved pages imply
-	trail      time.Duration // see measureTrail
-	served     int64         // URLs that the site serves when it is well, if the crawl should have them all
-	lost       int64         // those of them that the archive lacks
-	outages    []outage
-	usage      usage
-	stretch    float64
-	hasStretch bool
+	refetches      int
+	inheritedHeads int           // of a retry, for pages that only its crawl was served
+	implied        int64         // URLs that the saved pages imply
+	trail          time.Duration // see measureTrail
+	served         int64         // URLs that the site serves when it is well, if the crawl should have them all
+	lost           int64         // those of them that the archive lacks
+	outages        []outage
+	usage          usage    // with the time that the site saw, and no more
+	dues           usage    // as the shares are judged: see measureShares
+	address        *address // or nil
+	stretch        float64
+	hasStretch     bool
 }
 
 // A change of terms; the first is the submission.

@@ -8,7 +8,7 @@ func (a *auditor) checkBurst(r *Report) {
 		case len(s.requests) == 0:
 			a.breach(Starts, "a crawl that was submitted after %s never started", s.Plan.At)
 		default:
-			r.BurstStart = max(r.BurstStart, (s.requests[0].Start - s.Submit.Sent).Seconds())
+			r.BurstStart = max(r.BurstStart, s.start().Seconds())
 		}
 	}
 	if bar := a.Workload.Judge.AllStart; r.BurstStart > bar.Seconds() {

@@ -55,6 +55,7 @@ func (a *auditor) measure() *Report {
 		}
 	}
 	r.Slowest, r.Phases = a.slowestStarts(), a.measurePhases()
+	r.Pace = a.measurePace()
 	a.measureCost(r)
 	r.Frontier = a.measureFrontier()
 	return r
@@ -81,7 +82,7 @@ func (s *story) timed() bool {
 
 func (a *auditor) slowestStarts() (slowest Slowest) {
 	started := slices.DeleteFunc(slices.Clone(a.stories), func(s *story) bool { return !s.timed() || s.usage.shared || len(s.requests) == 0 })
-	wait := func(s *story) time.Duration { return s.requests[0].Start - s.Submit.Sent }
+	wait := (*story).start
 	slices.SortFunc(started, func(a, b *story) int { return cmp.Compare(wait(b), wait(a)) })
 	for _, s := range started[:(len(started)+99)/100] {
 		answer := min(s.Submit.Received-s.Submit.Sent, wait(s))
@@ -100,6 +101,7 @@ func (s *story) addTotals(t *Totals) {
 		t.Served, t.Lost = t.Served+s.served, t.Lost+s.lost
 	}
 	s.addFeatures(t)
+	t.InheritedHeads += s.inheritedHeads
 	t.Saved, t.Failed, t.Refetched = t.Saved+last.Saved, t.Failed+last.Failed, t.Refetched+s.refetches
 	t.Requests, t.Answers, t.Downloads = t.Requests+len(s.requests), t.Answers+len(s.Statuses), t.Downloads+len(s.Archives)
 	for _, r := range s.requests {
@@ -125,15 +127,13 @@ func (s *story) addWaits(tallies ...*Waits) {
 	if s.site.Kind == web.BadTLS {
 		return // no request of it can reach the log
 	}
-	start, firstPage := never, never
-	if len(s.requests) > 0 {
-		start = s.requests[0].Start - s.Submit.Sent
-	}
+	start, firstPage := s.start(), never
 	if i := slices.IndexFunc(s.requests, func(r web.Request) bool { return r.Ref.Class() != web.Robots }); i >= 0 {
 		firstPage = s.requests[i].Start - s.Submit.Sent
 	}
 	for _, w := range tallies {
 		w.Start.add(start)
+		w.StartWithDNS.add(start + s.lookup())
 		w.FirstPage.add(firstPage)
 		if s.Plan.EmbedDelay.Given {
 			w.Took.add(s.took())
@@ -147,6 +147,23 @@ func (s *story) addWaits(tallies ...*Waits) {
 			*stretches = append(*stretches, s.stretch)
 		}
 	}
+}
+
+// start is the wait for the crawl's first request, less the lookup.
+func (s *story) start() time.Duration {
+	if len(s.requests) == 0 {
+		return never
+	}
+	return s.requests[0].Start - s.Submit.Sent - s.lookup()
+}
+
+// lookup is how much of the time before the crawl's first request the lab's resolver took to give the site's address.
+func (s *story) lookup() time.Duration {
+	l, asked := s.auditor.Log.Lookups[s.site.Domain()]
+	if !asked || len(s.requests) == 0 {
+		return 0
+	}
+	return max(0, min(l.Given, s.requests[0].Start)-max(l.Asked, s.Submit.Sent))
 }
 
 func (s *story) measureStretch() {
@@ -250,8 +267,10 @@ func (a *auditor) applyBars(r *Report) {
 	if bars.AllStart > 0 {
 		a.checkBurst(r)
 	}
-	if bars.Starts || bars.StartsInFaults {
-		a.checkStarts(r)
+	if r.StartCalm = a.judgedStarts(); bars.Starts || bars.StartsInFaults {
+		if p99 := r.StartCalm.Quantile(0.99); len(r.StartCalm) == 0 || p99 > startsWithin.Seconds() {
+			a.breach(Starts, "99 in 100 of %d crawls needed up to %s to start", len(r.StartCalm), showSeconds(p99))
+		}
 	}
 	if bars.Stretch > 0 {
 		if a.open(Stretch); len(r.Stretch) == 0 || r.Stretch.Quantile(0.99) > bars.Stretch {
@@ -284,19 +303,16 @@ func (a *auditor) applyBars(r *Report) {
 	}
 }
 
-// checkStarts leaves out crawls whose first request had to wait for a fault, their site, another crawl, or an earlier archive.
-func (a *auditor) checkStarts(r *Report) {
+// judgedStarts leaves out crawls whose first request had to wait for a fault, their site, another crawl, or an earlier archive.
+func (a *auditor) judgedStarts() Sample {
 	var w Waits
 	for _, s := range a.stories {
-		held := s.site.NameMS > 0 || s.site.Trouble != web.Well && s.site.TroubleAfterS == 0 || s.Plan.How == workload.Retry
+		held := s.site.Trouble != web.Well && s.site.TroubleAfterS == 0 || s.Plan.How == workload.Retry
 		if s.timed() && !held && !s.isAttacker() && (a.Workload.Judge.StartsInFaults || a.calm(s.Submit.Sent, s.Submit.Sent+startsWithin)) {
 			s.addWaits(&w)
 		}
 	}
-	r.StartCalm = w.StartAlone
-	if p99 := w.StartAlone.Quantile(0.99); len(w.StartAlone) == 0 || p99 > startsWithin.Seconds() {
-		a.breach(Starts, "99 in 100 of %d crawls needed up to %s to start", len(w.StartAlone), showSeconds(p99))
-	}
+	return w.StartAlone
 }
 
 const startsWithin = 2 * time.Second

@@ -11,11 +11,12 @@ import (
 
 // Phases says where the crawls that have a stretch lost time, against a crawl that only its site and politeness hold back.
 type Phases struct {
-	Ideal    Sample `json:"ideal"`    // what that crawl would take
-	Starting Sample `json:"starting"` // from the submission to the first request
-	Fetching Sample `json:"fetching"` // from there to the last answer, less the ideal
-	Ending   Sample `json:"ending"`   // from there to the state "finished"
-	Lost     Sample `json:"lost"`     // the three together
+	Ideal           Sample `json:"ideal"`    // what that crawl would take
+	Starting        Sample `json:"starting"` // from the submission to the first request
+	StartingLessDNS Sample `json:"starting_less_dns"`
+	Fetching        Sample `json:"fetching"` // from there to the last answer, less the ideal
+	Ending          Sample `json:"ending"`   // from there to the state "finished"
+	Lost            Sample `json:"lost"`     // the three together
 	// Last counts the hundredth of the crawls that lost most, by their worst phase, their group, and whether they met a fault.
 	Last map[string]int `json:"last"`
 }
@@ -38,6 +39,7 @@ func (a *auditor) measurePhases() Phases {
 		starting, fetching, ending := first-s.Submit.Sent, last-first-ideal, end-last
 		p.Ideal.add(ideal)
 		p.Starting.add(starting)
+		p.StartingLessDNS.add(s.start())
 		p.Fetching.add(fetching)
 		p.Ending.add(ending)
 		p.Lost.add(s.took() - ideal)
@@ -63,6 +65,9 @@ func (ph Phases) print(p *printer) {
 	p.sample("ideal time", ph.Ideal, showSeconds)
 	p.sample("time beyond that", ph.Lost, showSeconds)
 	p.sample("  starting", ph.Starting, showSeconds)
+	if !slices.Equal(ph.Starting, ph.StartingLessDNS) {
+		p.sample("    less DNS", ph.StartingLessDNS, showSeconds)
+	}
 	p.sample("  fetching", ph.Fetching, showSeconds)
 	p.sample("  ending", ph.Ending, showSeconds)
 	var counts []string

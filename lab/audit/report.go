@@ -38,20 +38,30 @@ type Report struct {
 	Attacks  []Attack            `json:"attacks,omitempty"`
 	Trouble  map[string]*Trouble `json:"trouble"` // by group
 
+	ShareFigures
+	OldShares  ShareFigures `json:"old_shares"` // without round trips and the bounds of addresses; not judged
+	RoundTrip  Sample       `json:"round_trip"` // between each crawl's holders and its sites
+	Slots      SlotUse      `json:"slots"`
+	Unfinished Unfinished   `json:"unfinished"`
+	Pace       Pace         `json:"pace"`
+
+	Calls    map[string]*Calls `json:"calls"`
+	Cost     Cost              `json:"cost"`
+	Frontier *Frontier         `json:"frontier,omitempty"`
+	Tail     Tail              `json:"tail"`
+}
+
+// ShareFigures compare what crawls got with what they were owed.
+type ShareFigures struct {
 	Share5m  Worst   `json:"share_5m"`
 	Share30s Worst   `json:"share_30s"`
 	Turns    Worst   `json:"turns"`
 	Busy     float64 `json:"busy"` // the fraction of usable slots in use
-	Slots    SlotUse `json:"slots"`
 
 	// In a standstill no site has a request open. Shares are judged with those; the
 	// figure without them only tells an outage from an unfair division.
 	StandstillSeconds float64 `json:"standstill_seconds"`
 	Share5mRunning    Worst   `json:"share_5m_running"`
-
-	Calls    map[string]*Calls `json:"calls"`
-	Cost     Cost              `json:"cost"`
-	Frontier *Frontier         `json:"frontier,omitempty"`
 }
 
 // A Check is one promise, and how often it was broken.
@@ -84,7 +94,8 @@ type Totals struct {
 	Parts           int   `json:"parts"`  // of divided crawls
 	Revisits        int   `json:"revisits"`
 	Retries         int   `json:"retries"`
-	Runs            int   `json:"runs"` // that schedules made
+	InheritedHeads  int   `json:"inherited_heads"` // of retries, for pages that only their crawls were served
+	Runs            int   `json:"runs"`            // that schedules made
 	SkippedRuns     int   `json:"skipped_runs"`
 	Events          int   `json:"events"`
 	Outputs         int   `json:"outputs"`
@@ -92,7 +103,8 @@ type Totals struct {
 
 // Waits are what new crawls had to put up with. Shared ones wanted a site together with another crawl.
 type Waits struct {
-	Start         Sample `json:"start"`
+	Start         Sample `json:"start"`          // less the time that the lab's resolver took to give the site's address
+	StartWithDNS  Sample `json:"start_with_dns"` // not judged
 	StartAlone    Sample `json:"start_alone"`
 	StartShared   Sample `json:"start_shared"`
 	FirstPage     Sample `json:"first_page"`
@@ -167,6 +179,15 @@ func (s Sample) Quantile(q float64) float64 {
 	return slices.Sorted(slices.Values(s))[max(0, int(math.Ceil(q*float64(len(s))))-1)]
 }
 
+func (s Sample) below(bar float64) (n int) {
+	for _, value := range s {
+		if value < bar {
+			n++
+		}
+	}
+	return n
+}
+
 // Mean is the average of a sample that is not empty.
 func (s Sample) Mean() (mean float64) {
 	for _, value := range s {
@@ -216,7 +237,8 @@ func (p *printer) sample(label string, s Sample, show func(float64) string) {
 
 func (p *printer) worst(label string, w Worst) {
 	if len(w.Fractions) > 0 {
-		p.row(label, "worst %.1f%% (%s), median %.1f%%, of %d", 100*w.Least, w.Where, 100*w.Fractions.Quantile(0.5), len(w.Fractions))
+		p.row(label, "worst %.1f%% (%s), median %.1f%%, of %d; %d under 90%%",
+			100*w.Least, w.Where, 100*w.Fractions.Quantile(0.5), len(w.Fractions), w.Fractions.below(promisedShare))
 	}
 }
 
@@ -226,6 +248,8 @@ func showSeconds(s float64) string {
 	}
 	return fmt.Sprintf("%.2f s", s)
 }
+
+func showMilliseconds(s float64) string { return fmt.Sprintf("%.1f ms", 1000*s) }
 
 // showPart rounds down, so that 100% means all.
 func showPart(p float64) string { return fmt.Sprintf("%.1f%%", math.Floor(1000*p)/10) }
@@ -252,15 +276,20 @@ func (r *Report) String() string {
 	if t.Queued+t.Refused > 0 {
 		p.row("admission", "%d crawls queued, %d refused at first", t.Queued, t.Refused)
 	}
+	r.Pace.print(&p)
 	r.printWaits(&p)
+	r.Unfinished.print(&p)
 	p.worst("share in 5 minutes", r.Share5m)
+	p.worst("  the old figure", r.OldShares.Share5m)
 	if r.StandstillSeconds > 0 {
 		p.worst(fmt.Sprintf("  less %.0f s standstill", r.StandstillSeconds), r.Share5mRunning)
 	}
 	p.worst("share in 30 seconds", r.Share30s)
+	p.worst("  the old figure", r.OldShares.Share30s)
+	p.sample("round trip to sites", r.RoundTrip, showMilliseconds)
 	p.worst("turns at shared hosts", r.Turns)
 	if r.Busy > 0 {
-		p.row("usable slots busy", "%.1f%%", 100*r.Busy)
+		p.row("usable slots busy", "%.1f%%; the old figure %.1f%%", 100*r.Busy, 100*r.OldShares.Busy)
 	}
 	if s := r.Slots; s.Mean5m > 0 {
 		p.row("open, in slots", "%.2f at most, %.3f in 5 minutes; one worker reported %.3f", s.Most, s.Mean5m, s.Worker5m)
@@ -271,12 +300,16 @@ func (r *Report) String() string {
 		}
 	}
 	r.printCost(&p)
+	r.Tail.print(&p)
 	r.printVerdict(&p)
 	return p.String()
 }
 
 func (r *Report) printWaits(p *printer) {
 	p.sample("start", r.Start, showSeconds)
+	if !slices.Equal(r.Start, r.StartWithDNS) {
+		p.sample("  with DNS, as before", r.StartWithDNS, showSeconds)
+	}
 	if len(r.StartShared) > 0 {
 		p.sample("  on its own hosts", r.StartAlone, showSeconds)
 		p.sample("  on shared hosts", r.StartShared, showSeconds)
@@ -357,6 +390,9 @@ func (r *Report) printVerdict(p *printer) {
 	}
 	if t.Revisits+t.Retries+t.Runs+t.Events+t.Outputs > 0 {
 		p.row("", "%d revisits, %d retries, %d runs and %d skipped, %d events, %d other outputs", t.Revisits, t.Retries, t.Runs, t.SkippedRuns, t.Events, t.Outputs)
+	}
+	if t.InheritedHeads > 0 {
+		p.row("", "%d HEADs of retries for pages that only their crawls were served, which were once breaches", t.InheritedHeads)
 	}
 	if t.ArchivesChecked < t.Crawls {
 		p.row("SAMPLED", "only %d of %d archives were checked", t.ArchivesChecked, t.Crawls)

@@ -20,8 +20,7 @@ func (s *story) checkEnding() {
 	case s.Skipped:
 	case s.ID == "" && s.Refusals == 0 && !s.isAttacker(): // whose calls may wait behind its own until they time out
 		s.breach(Finishes, "was neither accepted nor refused")
-	case s.CutOff && s.Plan.MustEnd():
-		s.breach(Finishes, "had not finished when the run ended: %+v", last.Progress)
+	case s.unfinished(): // see checkUnfinished
 	case last.State == record.Cancelled && !asked(workload.Cancel):
 		s.breach(Finishes, "was cancelled unasked")
 	case last.State == record.Finished && s.Reason != "max_pages" && last.Discovered != last.Saved+last.Failed:

@@ -21,8 +21,19 @@ type usage struct {
 	first             int
 	got, demand, owed []float32
 	stake             []float32 // the part that it would be owed of one more slot
+	foreign           []float32 // the part of got and demand that is at third parties
 	siteBorn          time.Duration
-	shared            bool // another crawl wanted its site at the same time
+	roundTrip         time.Duration              // for which each request holds its slot beyond what the site sees
+	shared            bool                       // another crawl wanted its site at the same time
+	turns             struct{ got, due float64 } // slot-ticks at that site, and its part of what all there got
+	worst             window                     // of five minutes
+}
+
+// A window is a stretch of a crawl's life, and the fraction of its share that it got in that.
+type window struct {
+	from     time.Duration
+	fraction float64
+	judged   bool
 }
 
 func tickOf(t time.Duration) int   { return int(t / tick) }
@@ -68,13 +79,14 @@ func (s *story) measureUsage() {
 	u := &s.usage
 	ticks := max(0, tickOf(to)-tickOf(from)+1)
 	u.first, u.got, u.demand, u.owed = tickOf(from), make([]float32, ticks), make([]float32, ticks), make([]float32, ticks)
-	u.stake = make([]float32, ticks)
+	u.stake, u.foreign = make([]float32, ticks), make([]float32, ticks)
 	for _, r := range s.requests {
-		u.spread(u.got, r.Start, r.End, 1)
+		u.spread(u.got, r.Start, r.End+u.roundTrip, 1)
 		if r.Ref.ThirdParty() {
-			u.spread(u.demand, r.Start, r.End, 1) // a third party's turns are judged by stretch, not by share
+			u.spread(u.foreign, r.Start, r.End+u.roundTrip, 1)
 		}
 	}
+	copy(u.demand, u.foreign) // a third party's turns are judged by stretch, not by share
 	if !s.modelled() {
 		copy(u.demand, u.got)
 		return
@@ -158,8 +170,10 @@ func (s *story) duty(t time.Duration) float64 {
 	}
 	page, file := s.site.Latency(t-s.usage.siteBorn), s.site.LatencyOf(web.Image, t-s.usage.siteBorn)
 	withRest := func(took time.Duration) float64 { return float64(took + s.rest(restAfter(terms, took))) }
-	files := s.site.FilesPerPage()
-	return (float64(page) + files*float64(file)) / max(withRest(page)+files*withRest(file), float64(page+s.rest(terms.Delay)))
+	files, trip := s.site.FilesPerPage(), float64(s.usage.roundTrip)
+	trips := (1 + files) * trip
+	cycle := max(withRest(page)+files*withRest(file)+trips, float64(page+s.rest(terms.Delay))+trip)
+	return (float64(page) + files*float64(file) + trips) / cycle
 }
 
 // rest is what the crawl's delay comes to, given the site's robots.txt.
@@ -246,8 +260,6 @@ func siteCapacity(claims []claim, t time.Duration) float64 {
 // divideSite lowers the demands of a site's crawls to their parts of it. It also notes how the
 // slot-time that the site did see compares with a division by weight.
 func (a *auditor) divideSite(crawls []*story, turns *Worst) {
-	type account struct{ got, due float64 }
-	accounts := map[*story]account{}
 	eachTick(crawls, func(n int, claims []claim) {
 		var wanted, delivered float64
 		for _, c := range claims {
@@ -259,14 +271,14 @@ func (a *auditor) divideSite(crawls []*story, turns *Worst) {
 			c.story.usage.demand[c.i] = float32(c.part)
 			c.story.usage.shared = c.story.usage.shared || len(claims) > 1
 			if len(claims) > 1 && capacity > 0 && timeOf(n) >= a.Workload.Warmup {
-				sum := accounts[c.story]
-				accounts[c.story] = account{sum.got + float64(c.story.usage.got[c.i]), sum.due + delivered*c.part/capacity}
+				sum := &c.story.usage.turns
+				sum.got, sum.due = sum.got+float64(c.story.usage.got[c.i]), sum.due+delivered*c.part/capacity
 			}
 		}
 	})
 	const enoughTurns = 20 // with fewer, one turn more or less says nothing
 	for _, s := range crawls {
-		if sum, latency := accounts[s], s.site.Latency(0); latency > 0 && !s.isAttacker() && sum.due*float64(tick) >= enoughTurns*float64(latency) {
+		if sum, latency := s.usage.turns, s.site.Latency(0); latency > 0 && !s.isAttacker() && sum.due*float64(tick) >= enoughTurns*float64(latency) {
 			turns.add(sum.got/sum.due, s.Plan.Name, a.Workload.Warmup)
 		}
 	}
@@ -280,7 +292,34 @@ func (a *auditor) slotsAt(t time.Duration) float64 {
 	return float64(a.Capacity[max(0, n-1)].Slots)
 }
 
+// measureShares divides the cluster twice. Crawls are judged by what they are owed once a round trip for each request
+// and the bounds of addresses are counted. The figures without those are kept for comparison, and the slots are checked by them.
 func (a *auditor) measureShares(r *Report) {
+	each(a.stories, func(s *story) { s.usage = usage{roundTrip: s.roundTrip()} })
+	r.ShareFigures = a.divideCluster(a.addresses)
+	for _, s := range a.stories {
+		if len(s.requests) > 0 {
+			r.RoundTrip.add(s.usage.roundTrip)
+		}
+		s.dues, s.usage = s.usage, usage{}
+	}
+	r.OldShares = a.divideCluster(nil)
+}
+
+// roundTrip is the median of what the sites measured for the crawl's requests.
+func (s *story) roundTrip() time.Duration {
+	if len(s.requests) == 0 {
+		return 0
+	}
+	trips := make([]uint32, len(s.requests))
+	for i, r := range s.requests {
+		trips[i] = r.RoundTripUS
+	}
+	slices.Sort(trips)
+	return time.Duration(trips[(len(trips)-1)/2]) * time.Microsecond
+}
+
+func (a *auditor) divideCluster(addresses []*address) (r ShareFigures) {
 	for _, crawls := range a.sites {
 		born := never
 		for _, s := range crawls {
@@ -298,6 +337,7 @@ func (a *auditor) measureShares(r *Report) {
 			a.divideSite(crawls, &r.Turns)
 		}
 	}
+	each(addresses, a.divideAddress)
 	var busy, usable float64
 	attacks := a.attackClaims()
 	standstill := map[int]bool{} // ticks in which slots were owed, and no site had any request open
@@ -328,11 +368,12 @@ func (a *auditor) measureShares(r *Report) {
 	always := func(time.Duration, float64) bool { return true }
 	for _, s := range a.stories {
 		if s.modelled() && !s.isAttacker() {
-			s.slideWindow(longWindow, s.usage.owed, &r.Share5m, always)
+			s.usage.worst = s.slideWindow(longWindow, s.usage.owed, &r.Share5m, always)
 			s.slideWindow(shortWindow, s.usage.owed, &r.Share30s, s.judgedBriefly())
 			s.slideWindow(longWindow, s.usage.owedOutside(standstill), &r.Share5mRunning, always)
 		}
 	}
+	return r
 }
 
 // owedOutside is what the crawl was owed if nothing was in the given ticks.
@@ -380,9 +421,9 @@ func (t *tally) fraction(ticks int) float64 {
 }
 
 // slideWindow finds the crawl's worst window among those in which it had work throughout.
-func (s *story) slideWindow(window time.Duration, due []float32, worst *Worst, judged func(from time.Duration, owedSlots float64) bool) {
+func (s *story) slideWindow(long time.Duration, due []float32, worst *Worst, judged func(from time.Duration, owedSlots float64) bool) window {
 	var (
-		u, ticks  = &s.usage, tickOf(window)
+		u, ticks  = &s.usage, tickOf(long)
 		sum       tally
 		length    int
 		least     = math.Inf(1)
@@ -403,9 +444,11 @@ func (s *story) slideWindow(window time.Duration, due []float32, worst *Worst, j
 			least, leastFrom = sum.fraction(ticks), from
 		}
 	}
-	if !math.IsInf(least, 1) {
-		worst.add(least, s.Plan.Name, leastFrom)
+	if math.IsInf(least, 1) {
+		return window{}
 	}
+	worst.add(least, s.Plan.Name, leastFrom)
+	return window{leastFrom, least, true}
 }
 
 // covered reports whether the crawl's share met its demand over its life.

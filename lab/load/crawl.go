@@ -40,6 +40,7 @@ type crawlView struct {
 	Base                    string    `json:"dedup_against"`
 	ScheduledFor            time.Time `json:"scheduled_for"`
 	Progress                record.Progress
+	Standing                record.Standing
 	Warnings                []record.Warning
 }
 
@@ -67,7 +68,7 @@ func (c *crawl) observe(call record.Call, view crawlView) {
 	defer c.mu.Unlock()
 	// Stamping the answer under the lock keeps the statuses in order of receipt.
 	call.Received = c.driver.now()
-	c.Statuses = append(c.Statuses, record.Status{Call: call, Progress: view.Progress, State: view.State})
+	c.Statuses = append(c.Statuses, record.Status{Call: call, Progress: view.Progress, State: view.State, Standing: view.Standing})
 	if len(view.Warnings) > 0 {
 		c.Warnings = view.Warnings
 	}
@@ -102,7 +103,9 @@ func (c *crawl) live(ctx context.Context) {
 		helpers.Go(func() { c.addSeeds(ctx) })
 	}
 	helpers.Go(func() {
-		for wait.Sleep(following, jitter(d.Workload.Watch.Partitions)) {
+		const soon = 5 * time.Second // so that the holder of a small crawl is known if that is late
+		every := d.Workload.Watch.Partitions
+		for next := min(every, soon); wait.Sleep(following, jitter(next)); next = every {
 			c.pollHolder(following)
 		}
 	})

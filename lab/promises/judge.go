@@ -225,6 +225,8 @@ func (j *judge) judgeProcesses() {
 		switch n.Kind {
 		case "phase":
 			j.phases[n.Text] = n.T
+		case "figure":
+			j.figure("%s", n.Text)
 		case "no-verdict":
 			j.doubts = append(j.doubts, n.Text)
 		case "died", "stuck":

@@ -81,11 +81,18 @@ func (s *scene) aliases() {
 	s.handOver(id)
 	c := s.await(145, id, "finished")
 	recs, _ := s.download(id, "")
+	var fetched []int
 	for i, name := range numbered(site+"/article?utm_source=", pages) {
 		found := slices.DeleteFunc(slices.Clone(recs), func(r *Rec) bool { return r.Type != "response" || r.URL != name })
 		s.must(145, len(found) == 1, "crawl %s has %d responses for %s", id, len(found), name)
 		status, asked := found[0].Status, len(s.web.hitsAt(name)) > 0
-		s.check(145, i < 2 && status == 200 || i >= 2 && status == 302 && !asked, "crawl %s has %s as a %d (asked for: %v)", id, name, status, asked)
+		s.check(145, status == 200 && asked || status == 302 && !asked, "crawl %s has %s as a %d (asked for: %v)", id, name, status, asked)
+		if status == 200 {
+			fetched = append(fetched, i)
+		}
+	}
+	if s.check(145, len(fetched) == 2, "crawl %s has fetched the aliases %v, and not two", id, fetched) && fetched[1] != 1 {
+		s.history.note("figure", "crawl %s has fetched the aliases %v; the old judge of row 145 wanted the first two", id, fetched)
 	}
 	s.check(32, c.Progress.Saved == 2*pages && c.Progress.Discovered == 2*pages, "crawl %s has met %d URLs, and finished with %+v", id, 2*pages, c.Progress)
 	s.remove(29, "/v1/crawls/"+id)

@@ -6,6 +6,7 @@ import (
 	"encoding/gob"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"net/http"
 	"slices"
@@ -24,6 +25,7 @@ type Request struct {
 	Ref         Ref
 	Crawl, Site uint32 // indexes into the Log's names
 	Serial      uint32
+	RoundTripUS uint32 // of its connection, in microseconds
 	Status      uint16 // zero if no valid response was begun
 	Aborted     bool
 	Troubled    bool // it met the site's Trouble, or its LimitPerSecond
@@ -35,7 +37,10 @@ type Log struct {
 	Crawls   []string        // ids from User-Agent; empty for a request without one
 	Sites    []string        // domains
 	Born     []time.Duration // by site: when it or its name was first asked for
+	ServedBy []string        // by site: the server that logged it first
 	Requests []Request
+	Lookups  map[string]Lookup // by domain
+	Stalls   []Stall
 	// ClockError bounds how far the times may be from the reader's clock.
 	ClockError time.Duration
 }
@@ -65,6 +70,8 @@ type journal struct {
 	crawls, sites names
 	born          []time.Duration
 	chunks        [][]Request
+	lookups       map[string]Lookup
+	stalls        []Stall
 }
 
 const chunkRequests = 1 << 14
@@ -86,12 +93,15 @@ func (j *journal) add(r Request, crawl string, site *liveSite) {
 type logHeader struct {
 	Crawls, Sites []string
 	Born          []time.Duration
+	Lookups       map[string]Lookup
+	Stalls        []Stall
 	Chunks        int
 }
 
 func (j *journal) encode(w io.Writer) error {
 	j.mu.Lock()
-	header, chunks := logHeader{j.crawls.list, j.sites.list, j.born, len(j.chunks)}, slices.Clone(j.chunks)
+	header := logHeader{j.crawls.list, j.sites.list, j.born, maps.Clone(j.lookups), j.stalls, len(j.chunks)}
+	chunks := slices.Clone(j.chunks)
 	j.mu.Unlock()
 	encoder := gob.NewEncoder(w)
 	if err := encoder.Encode(header); err != nil {
@@ -118,7 +128,7 @@ func FetchLogs(ctx context.Context, addresses []string, epoch time.Time) (*Log, 
 	client := &http.Client{Transport: &http.Transport{}}
 	defer client.CloseIdleConnections()
 	var (
-		log           Log
+		log           = Log{Lookups: map[string]Lookup{}}
 		crawls, sites names
 	)
 	for _, address := range addresses {
@@ -128,7 +138,8 @@ func FetchLogs(ctx context.Context, addresses []string, epoch time.Time) (*Log, 
 		}
 		log.ClockError = max(log.ClockError, doubt)
 		err = get(ctx, client, address+logPath, func(body io.Reader) error {
-			return decodeLog(body, func(r Request, header *logHeader) {
+			var header logHeader
+			err := decodeLog(body, &header, func(r Request) {
 				r.Start, r.End = r.Start+offset, r.End+offset
 				if r.Start < 0 {
 					return
@@ -136,11 +147,13 @@ func FetchLogs(ctx context.Context, addresses []string, epoch time.Time) (*Log, 
 				born := header.Born[r.Site] + offset
 				r.Crawl, r.Site = crawls.number(header.Crawls[r.Crawl]), sites.number(header.Sites[r.Site])
 				if int(r.Site) == len(log.Born) {
-					log.Born = append(log.Born, born)
+					log.Born, log.ServedBy = append(log.Born, born), append(log.ServedBy, address)
 				}
 				log.Born[r.Site] = min(log.Born[r.Site], born)
 				log.Requests = append(log.Requests, r)
 			})
+			log.addHealth(&header, address, offset)
+			return err
 		})
 		if err != nil {
 			return nil, fmt.Errorf("read the log of %s: %w", address, err)
@@ -150,10 +163,22 @@ func FetchLogs(ctx context.Context, addresses []string, epoch time.Time) (*Log, 
 	return &log, nil
 }
 
-func decodeLog(body io.Reader, each func(Request, *logHeader)) error {
+func (log *Log) addHealth(header *logHeader, server string, offset time.Duration) {
+	for domain, l := range header.Lookups {
+		if l.Asked+offset >= 0 {
+			log.Lookups[domain] = log.Lookups[domain].merge(Lookup{domain, l.Asked + offset, l.Given + offset})
+		}
+	}
+	for _, s := range header.Stalls {
+		if s.From+offset >= 0 {
+			log.Stalls = append(log.Stalls, Stall{server, s.From + offset, s.Until + offset})
+		}
+	}
+}
+
+func decodeLog(body io.Reader, header *logHeader, each func(Request)) error {
 	decoder := gob.NewDecoder(bufio.NewReaderSize(body, 1<<20))
-	var header logHeader
-	if err := decoder.Decode(&header); err != nil {
+	if err := decoder.Decode(header); err != nil {
 		return err
 	}
 	for range header.Chunks {
@@ -162,7 +187,7 @@ func decodeLog(body io.Reader, each func(Request, *logHeader)) error {
 			return err
 		}
 		for _, r := range chunk {
-			each(r, &header)
+			each(r)
 		}
 	}
 	return nil

@@ -77,6 +77,7 @@ func start(listener net.Listener, folder fs.FS, port int) (*Server, error) {
 			return nil, nil
 		},
 	}
+	s.running.Go(func() { s.watchStalls(s.ctx) })
 	s.Serve(listener)
 	return s, nil
 }
@@ -133,6 +134,7 @@ func (s *Server) serve(socket *net.TCPConn) {
 		return
 	}
 	c := &connection{Conn: socket, socket: socket, raw: raw}
+	roundTrip := roundTripUS(raw)
 	socket.SetReadDeadline(time.Now().Add(idleTimeout))
 	const tlsHandshake = 22
 	if first, _ := c.peek(true); first == tlsHandshake {
@@ -154,6 +156,7 @@ func (s *Server) serve(socket *net.TCPConn) {
 		}
 		x := exchange{server: s, conn: c, site: site, head: head}
 		x.Request = Request{Start: s.now(), Ref: site.locate(number, &head), Serial: s.serial.Add(1), Head: head.withoutBody}
+		x.RoundTripUS = roundTrip
 		if !x.answer() {
 			return
 		}

@@ -1,0 +1,181 @@
+package audit
+
+// This file has what an address that hosts share lets its crawls have. It goes by the
+// operator's ceiling and the sites' log alone, and never by the width that the cluster chose.
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+type address struct {
+	number   int
+	crawls   []*story
+	answers  []answer // in order of their ends
+	halvings []halving
+}
+
+// An answer is a request to an address, as the sites logged it.
+type answer struct {
+	start, end    time.Duration
+	site, host    int
+	open          int // requests at its end, with itself
+	refused, slow bool
+}
+
+// A halving is one that the address gave cause for.
+type halving struct {
+	at   time.Duration
+	peak int // the most requests that had been open until then
+}
+
+// gatherAddresses leaves out a registry's, whose crawls are owed as much as if each host had its own.
+func (a *auditor) gatherAddresses() {
+	byNumber := map[int]*address{}
+	for _, s := range a.stories {
+		if number := s.site.Server; number != 0 && a.Workload.DNS {
+			if byNumber[number] == nil {
+				byNumber[number] = &address{number: number}
+				a.addresses = append(a.addresses, byNumber[number])
+			}
+			s.address = byNumber[number]
+			s.address.crawls = append(s.address.crawls, s)
+		}
+	}
+	each(a.addresses, func(d *address) {
+		d.readLog()
+		d.findHalvings()
+	})
+	slices.SortStableFunc(a.addresses, func(a, b *address) int { return len(b.answers) - len(a.answers) })
+}
+
+func (d *address) readLog() {
+	const noise = 25 * time.Millisecond // shorter times vary as much with the lab's machine
+	var starts []time.Duration
+	for _, s := range d.crawls {
+		for _, r := range s.requests {
+			if r.Ref.ThirdParty() || r.Aborted {
+				continue
+			}
+			usual := max(noise, s.site.LatencyOf(r.Ref.Class(), 0))
+			starts = append(starts, r.Start)
+			d.answers = append(d.answers, answer{
+				start: r.Start, end: r.End, site: int(r.Site), host: r.Ref.Host(),
+				refused: r.Status == 429 || r.Status == 503, slow: r.End-r.Start >= 2*usual,
+			})
+		}
+	}
+	slices.Sort(starts)
+	slices.SortFunc(d.answers, func(a, b answer) int { return cmp.Compare(a.end, b.end) })
+	for i := range d.answers {
+		begun, _ := slices.BinarySearch(starts, d.answers[i].end)
+		d.answers[i].open = begun - i
+	}
+}
+
+// findHalvings takes one to be due when two of the hosts refuse within ten seconds, since one site's trouble is its own. One is
+// also due when most of the last answers have come to take twice as long as their sites' usual. None is due during another's hold.
+func (d *address) findHalvings() {
+	const latest = 16
+	var (
+		refusal    = answer{end: -never}
+		slow, peak int
+		wasSlow    bool
+		held       time.Duration
+	)
+	for i, r := range d.answers {
+		if r.slow {
+			slow++
+		}
+		if i >= latest && d.answers[i-latest].slow {
+			slow--
+		}
+		isSlow := 2*slow > latest
+		refuses := r.refused && r.end < refusal.end+aftermath && (r.site != refusal.site || r.host != refusal.host)
+		if peak = max(peak, r.open); r.end >= held && (refuses || isSlow && !wasSlow) {
+			d.halvings, held = append(d.halvings, halving{r.end, peak}), r.end+holdAfterTrouble
+		}
+		if wasSlow = isSlow; r.refused {
+			refusal = r
+		}
+	}
+}
+
+// divideAddress lowers the demands of an address's crawls to their parts of it.
+func (a *auditor) divideAddress(d *address) {
+	var (
+		ceiling = float64(max(addressConnections, a.Workload.Cluster.MaxWidth()))
+		width   = ceiling
+		due     = d.halvings
+		held    time.Duration
+	)
+	eachTick(d.crawls, func(n int, claims []claim) {
+		var wanted float64
+		for i, c := range claims {
+			claims[i].demand = max(0, c.demand-float64(c.story.usage.foreign[c.i]))
+			wanted += claims[i].demand
+		}
+		if len(due) > 0 && due[0].at < timeOf(n) {
+			// It is half of all that the crawls could have used, even if the cluster had let them have less.
+			width = math.Ceil(min(width, max(addressConnections, wanted, float64(due[0].peak))) / 2)
+			held, due = due[0].at+holdAfterTrouble, due[1:]
+		} else if timeOf(n) >= held {
+			width = min(ceiling, width+tick.Seconds())
+		}
+		if wanted <= width {
+			return
+		}
+		a.divide(claims, width)
+		for _, c := range claims {
+			c.story.usage.demand[c.i] -= float32(c.demand - c.part)
+		}
+	})
+}
+
+// crowdedAt reports whether more hosts wanted the address than it has connections to begin with.
+func (d *address) crowdedAt(t time.Duration) bool {
+	hosts := 0
+	for _, s := range d.crawls {
+		if s.Submit.Sent <= t && t <= s.wanted {
+			if hosts += max(1, s.site.Hosts); hosts > addressConnections {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// An AddressStory is what the sites saw at an address. Its series have a figure for every addressStep.
+type AddressStory struct {
+	Number      int       `json:"number"`
+	Crawls      int       `json:"crawls"`
+	Missed      int       `json:"missed"`    // their shares
+	ServedBy    string    `json:"served_by"` // one of the lab's servers
+	Requests    []int     `json:"requests"`
+	MostOpen    []int     `json:"most_open"`
+	DueHalvings []float64 `json:"due_halvings"`
+}
+
+const addressStep = 20 * time.Second
+
+func (d *address) story(end time.Duration) AddressStory {
+	steps := int(end/addressStep) + 1
+	story := AddressStory{Number: d.number, Crawls: len(d.crawls), Requests: make([]int, steps), MostOpen: make([]int, steps)}
+	for _, s := range d.crawls {
+		if story.ServedBy = cmp.Or(story.ServedBy, s.servedBy()); s.missedShare() {
+			story.Missed++
+		}
+	}
+	for _, r := range d.answers {
+		if i := int(r.end / addressStep); i < steps {
+			story.Requests[i]++
+			story.MostOpen[i] = max(story.MostOpen[i], r.open)
+		}
+	}
+	for _, h := range d.halvings {
+		story.DueHalvings = append(story.DueHalvings, math.Round(h.at.Seconds()))
+	}
+	return story
+}

@@ -1,0 +1,55 @@
+package web
+
+import (
+	"context"
+	"time"
+
+	"github.com/harborlight/fairshare/lab/internal/wait"
+)
+
+// This file has what a server notes about itself, so that its own delays are not put down to the crawlers.
+
+// A Stall is a time in which a server's process did not run.
+type Stall struct {
+	Server      string
+	From, Until time.Duration
+}
+
+func (s *Server) watchStalls(ctx context.Context) {
+	const step, longEnough = 50 * time.Millisecond, 200 * time.Millisecond
+	for before := s.now(); wait.Sleep(ctx, step); {
+		now := s.now()
+		if due := before + step; now-due >= longEnough {
+			s.journal.mu.Lock()
+			s.journal.stalls = append(s.journal.stalls, Stall{From: due, Until: now})
+			s.journal.mu.Unlock()
+		}
+		before = now
+	}
+}
+
+// A Lookup is how long the resolvers took to give the address of a site's first host.
+type Lookup struct {
+	Domain string
+	// Asked is the first question, and Given the first answer with an address, or Never.
+	Asked, Given time.Duration
+}
+
+// Never is later than the end of any run.
+const Never = forGood
+
+func (l Lookup) merge(other Lookup) Lookup {
+	if l.Domain == "" {
+		return other
+	}
+	return Lookup{l.Domain, min(l.Asked, other.Asked), min(l.Given, other.Given)}
+}
+
+func (j *journal) addLookup(l Lookup) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.lookups == nil {
+		j.lookups = map[string]Lookup{}
+	}
+	j.lookups[l.Domain] = j.lookups[l.Domain].merge(l)
+}
