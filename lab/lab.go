@@ -130,8 +130,18 @@ func Run(ctx context.Context, o Options) (*audit.Report, error) {
 	return Judge(run, o.Dir)
 }
 
-// Judge audits a run, and leaves the report in dir.
-func Judge(run *record.Run, dir string) (*audit.Report, error) {
+// Judge audits a run, and leaves the report in dir. It takes the widths from the coordinators' logs in dir's LogDir, and from those that are named.
+func Judge(run *record.Run, dir string, logs ...string) (*audit.Report, error) {
+	own, _ := filepath.Glob(filepath.Join(dir, LogDir, "c*.log")) // a folder with a strange name has none
+	for _, name := range slices.Concat(own, logs) {
+		file, err := os.Open(name)
+		if err != nil {
+			return nil, err
+		}
+		if err := errors.Join(run.ReadWidths(file), file.Close()); err != nil {
+			return nil, fmt.Errorf("read %s: %w", name, err)
+		}
+	}
 	report := audit.Judge(run)
 	data, err := json.MarshalIndent(report, "", "  ")
 	if err != nil {

@@ -8,6 +8,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/harborlight/fairshare/lab/record"
 )
 
 type address struct {
@@ -15,6 +17,7 @@ type address struct {
 	crawls   []*story
 	answers  []answer // in order of their ends
 	halvings []halving
+	widths   []record.WidthChange // only to be shown
 }
 
 // An answer is a request to an address, as the sites logged it.
@@ -156,6 +159,7 @@ type AddressStory struct {
 	Requests    []int     `json:"requests"`
 	MostOpen    []int     `json:"most_open"`
 	DueHalvings []float64 `json:"due_halvings"`
+	Widths      []string  `json:"widths"` // the cluster's own word
 }
 
 const addressStep = 20 * time.Second
@@ -176,6 +180,9 @@ func (d *address) story(end time.Duration) AddressStory {
 	}
 	for _, h := range d.halvings {
 		story.DueHalvings = append(story.DueHalvings, math.Round(h.at.Seconds()))
+	}
+	for _, w := range d.widths {
+		story.Widths = append(story.Widths, showWidth(w))
 	}
 	return story
 }

@@ -21,14 +21,15 @@ type Straggler struct {
 	Figure string `json:"figure"` // its share, stretch or start
 	Weight int    `json:"weight"`
 
-	Group   string `json:"group"`
-	Place   string `json:"place"`   // whom it shares its host or address with
-	Fault   string `json:"fault"`   // whether it met one
-	LostIn  string `json:"lost_in"` // by the sites' log
-	Said    string `json:"said"`    // the limit that its status named most often in that time
-	Worker  string `json:"worker"`  // that was last seen to hold it
-	Address string `json:"address"`
-	Server  string `json:"server"` // of the lab's, that has its site
+	Group    string `json:"group"`
+	Place    string `json:"place"`   // whom it shares its host or address with
+	Fault    string `json:"fault"`   // whether it met one
+	LostIn   string `json:"lost_in"` // by the sites' log
+	Said     string `json:"said"`    // the limit that its status named most often in that time
+	Worker   string `json:"worker"`  // that was last seen to hold it
+	Address  string `json:"address"`
+	Narrowed string `json:"narrowed"` // why the leader says that it narrowed that address then
+	Server   string `json:"server"`   // of the lab's, that has its site
 
 	Lost     float64 `json:"lost"`     // seconds, in LostIn
 	Requests int     `json:"requests"` // to its own site
@@ -148,6 +149,9 @@ func (s *story) describe(p period) Straggler {
 	} else if s.address != nil && s.address.crowdedAt(p.from) {
 		d.Place, d.Address = "crowded address", fmt.Sprint(s.address.number)
 	}
+	if s.address != nil {
+		d.Narrowed = s.address.narrowedIn(p)
+	}
 	if !s.auditor.calm(p.from, p.until) {
 		d.Fault = "beside a fault"
 	}
@@ -245,6 +249,9 @@ func (d Straggler) String() string {
 	}
 	if d.Address != "" {
 		text += "; address " + d.Address
+	}
+	if d.Narrowed != "" {
+		text += "; narrowed as " + d.Narrowed
 	}
 	if d.Stalled > 0 {
 		text += fmt.Sprintf("; its server stalled for %.1f s", d.Stalled)

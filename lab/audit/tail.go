@@ -13,7 +13,8 @@ import (
 type Tail struct {
 	Lists     []Stragglers   `json:"lists"`
 	Addresses []AddressStory `json:"addresses"` // those where most crawls missed their shares, and then the busiest
-	Stalls    []ServerStalls `json:"stalls"`    // the longest first
+	Widths    Widths         `json:"widths"`
+	Stalls    []ServerStalls `json:"stalls"` // the longest first
 }
 
 // Stragglers are the crawls that did worst by one measure, worst first.
@@ -91,6 +92,7 @@ func (a *auditor) explainTail() Tail {
 	living := func(m measurement, l losses) int { return m.lostInLife(l, m.until) }
 	starting := func(m measurement, l losses) int { m.lostStarting(l); return 0 }
 	showShare := func(badness float64) string { return showPart(-badness) }
+	widths := a.gatherWidths()
 	return Tail{
 		Lists: []Stragglers{
 			worstOf("share", shares, max(missed, len(shares)/100), showShare, resting),
@@ -99,7 +101,7 @@ func (a *auditor) explainTail() Tail {
 			worstOf("recovery", orphans, len(orphans)/100, showWait, resting),
 			worstOf("not finishing", lives, len(lives), showWait, living),
 		},
-		Addresses: a.addressStories(), Stalls: a.serverStalls(),
+		Widths: widths, Addresses: a.addressStories(), Stalls: a.serverStalls(),
 	}
 }
 
@@ -151,6 +153,7 @@ var traits = []struct {
 		return fmt.Sprint(time.Duration(d.WorstAt*float64(time.Second)).Truncate(addressStep).Seconds(), " s")
 	}},
 	{"address", func(d Straggler) string { return d.Address }},
+	{"narrowed as", func(d Straggler) string { return d.Narrowed }},
 	{"worker", func(d Straggler) string { return d.Worker }},
 	{"machine", Straggler.machine},
 	{"sites' server", func(d Straggler) string { return d.Server }},
@@ -213,7 +216,10 @@ func (t Tail) print(p *printer) {
 		p.row(fmt.Sprint("address ", d.Number), "%d crawls, of which %d missed their shares; served by %s; halvings were due at %v s", d.Crawls, d.Missed, d.ServedBy, d.DueHalvings)
 		p.row(fmt.Sprint("  requests in ", addressStep), "%s", strings.Trim(fmt.Sprint(d.Requests), "[]"))
 		p.row("  most open", "%s", strings.Trim(fmt.Sprint(d.MostOpen), "[]"))
+		printFirst(p, "  its widths", d.Widths, 4*mostShown)
 	}
+	printFirst(p, "changes of width", t.Widths.Reasons, 2*mostShown)
+	printFirst(p, "  most often narrowed", t.Widths.Narrowed, 2*mostShown)
 	for i, s := range t.Stalls[:min(len(t.Stalls), mostShown)] {
 		p.row(map[int]string{0: "the lab's own stalls"}[i], "%s for %.1f s, the longest %.1f s from %.0f s", s.Server, s.Seconds, s.Longest, s.LongestAt)
 	}
@@ -223,18 +229,24 @@ func (list Stragglers) print(p *printer) {
 	last := list.Crawls[len(list.Crawls)-1]
 	p.row("last by "+list.By, "%d crawls of %d, from %s to %s", len(list.Crawls), list.Of, list.Crawls[0].Figure, last.Figure)
 	for _, trait := range list.Traits {
-		var counts []string
-		for _, c := range trait.Counts[:min(len(trait.Counts), mostShown)] {
-			counts = append(counts, c.String())
-		}
-		if more := len(trait.Counts) - mostShown; more > 0 {
-			counts = append(counts, fmt.Sprintf("and %d others", more))
-		}
-		if len(counts) > 0 && len(list.Crawls) > mostShown {
-			p.row("  "+trait.Name, "%s", strings.Join(counts, "; "))
+		if len(list.Crawls) > mostShown {
+			printFirst(p, "  "+trait.Name, trait.Counts, mostShown)
 		}
 	}
 	list.printKinds(p)
+}
+
+func printFirst[T any](p *printer, label string, items []T, most int) {
+	var shown []string
+	for _, item := range items[:min(len(items), most)] {
+		shown = append(shown, fmt.Sprint(item))
+	}
+	if more := len(items) - most; more > 0 {
+		shown = append(shown, fmt.Sprintf("and %d others", more))
+	}
+	if len(shown) > 0 {
+		p.row(label, "%s", strings.Join(shown, "; "))
+	}
 }
 
 func (c Count) String() string {

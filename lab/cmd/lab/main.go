@@ -220,6 +220,7 @@ func loadCommand() *cobra.Command {
 func auditCommand() *cobra.Command {
 	var (
 		faultsFile string
+		logs       []string
 		cpuSeconds map[string]int
 	)
 	c := &cobra.Command{
@@ -243,11 +244,12 @@ func auditCommand() *cobra.Command {
 			for role, seconds := range cpuSeconds {
 				run.Usage.Processes = append(run.Usage.Processes, record.Process{Name: role, Role: role, CPU: time.Duration(seconds) * time.Second})
 			}
-			return conclude(lab.Judge(run, args[0]))
+			return conclude(lab.Judge(run, args[0], logs...))
 		},
 	}
 	c.Flags().StringVar(&faultsFile, "faults", "",
 		"a file of faults made by other means, each line: UNIX-SECONDS WHAT NODE[,NODE...] [UNIX-SECONDS-UNDONE]")
+	c.Flags().StringSliceVar(&logs, "logs", nil, "the coordinators' log `files`, or only their lines that say \"width changed\"")
 	c.Flags().StringToIntVar(&cpuSeconds, "cpu-seconds", nil, "CPU measured by other means, as in workers=900,store=120")
 	return c
 }
