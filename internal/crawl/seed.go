@@ -16,9 +16,11 @@ import (
 var ErrLongSeed = fmt.Errorf("longer than %d bytes", MaxURLBytes)
 
 // ParseSeed returns the normalised URL that is fetched first for a seed. Its errors are written for the user who gave it.
-func ParseSeed(seed string) (string, error) {
+func ParseSeed(seed string) (string, error) { return parseSeed(seed, IsBareName(seed)) }
+
+func parseSeed(seed string, isBare bool) (string, error) {
 	absolute := seed
-	if IsBareName(seed) {
+	if isBare {
 		absolute = "https://" + seed
 	}
 	url, err := weburl.Normalize(absolute)
@@ -35,12 +37,21 @@ func ParseSeed(seed string) (string, error) {
 func isName(text string) bool {
 	var last string
 	for label := range strings.SplitSeq(text, ".") {
-		if last = label; label == "" || strings.TrimFunc(label, isOfLabel) != "" {
+		if last = label; label == "" || !isLabel(label) {
 			return false
 		}
 	}
 	first, size := utf8.DecodeRuneInString(last)
 	return unicode.IsLetter(first) && len(last) > size
+}
+
+func isLabel(text string) bool {
+	for i := range len(text) {
+		if c := text[i]; c-'a' >= 26 && c-'0' >= 10 && c != '-' { // Those are nearly all, and need no look at Unicode's tables.
+			return strings.TrimFunc(text[i:], isOfLabel) == ""
+		}
+	}
+	return true
 }
 
 func isOfLabel(r rune) bool {
@@ -50,6 +61,9 @@ func isOfLabel(r rune) bool {
 // IsBareName reports whether a seed lacks a scheme, as in example.org/news. It is then tried by https, and then by http.
 // A name without a dot or a port is more likely a slip than a host.
 func IsBareName(seed string) bool {
+	if strings.HasPrefix(seed, "http://") || strings.HasPrefix(seed, "https://") {
+		return false
+	}
 	if end := strings.IndexAny(seed, "/?#"); end >= 0 {
 		seed = seed[:end]
 	}
@@ -69,8 +83,9 @@ var routeSpelling = strings.NewReplacer("\t", "", "\r", "", "\n", "", " ", "%20"
 
 // SpellSeed returns a seed in the one spelling in which lists keep it: normalised, with its route, and still bare if it was.
 func SpellSeed(seed string) (string, error) {
-	url, err := ParseSeed(seed)
-	if bare := strings.TrimPrefix(url, "https://"); IsBareName(seed) && IsBareName(bare) {
+	isBare := IsBareName(seed)
+	url, err := parseSeed(seed, isBare)
+	if bare := strings.TrimPrefix(url, "https://"); isBare && (strings.TrimSuffix(bare, "/") == seed || IsBareName(bare)) {
 		url = bare
 	}
 	_, route := SplitRoute(seed)

@@ -32,11 +32,17 @@ var (
 
 // trim also takes off the invisible marks that come with copied text, and with joined files.
 func trim(text string) string {
+	if text != "" && !unusualBytes[text[0]] && !unusualBytes[text[len(text)-1]] {
+		return text
+	}
 	return strings.TrimFunc(text, func(r rune) bool { return unicode.IsSpace(r) || r > unicode.MaxASCII && unicode.Is(unicode.Cf, r) })
 }
 
 func unquote(word string) string {
 	opener, size := utf8.DecodeRuneInString(word)
+	if unicode.IsLetter(opener) {
+		return word
+	}
 	if closer := closers[opener]; closer != "" {
 		if inner, closed := strings.CutSuffix(word[size:], closer); closed && !strings.Contains(inner, `"`) {
 			return trim(inner)
@@ -68,7 +74,7 @@ func readCell(cell string, kind Format) (seed string, noted bool, err error) {
 	delimited := kind == Table || unquote(cell) != cell
 	cell = unquote(cell)
 	seed = cell
-	if strings.ContainsFunc(cell, isUnusual) || strings.HasPrefix(cell, "-") {
+	if isUnusual(cell) || strings.HasPrefix(cell, "-") {
 		if seed, err = withoutNote(cell, delimited, kind); err != nil {
 			return "", false, err
 		}
@@ -77,20 +83,28 @@ func readCell(cell string, kind Format) (seed string, noted bool, err error) {
 		return "", false, fmt.Errorf("%.100q has a stray double quote; take that out, or write %%22 if it is part of the URL", seed)
 	}
 	noted = seed != cell
-	if seed, err = crawl.SpellSeed(seed); err == nil && strings.ContainsAny(seed, "(-") {
+	if seed, err = crawl.SpellSeed(seed); err == nil && (seed[0] == '-' || strings.Contains(seed, "(")) {
 		err = refuseRule(seed)
 	}
 	return seed, noted, err
 }
 
 // isUnusual spares the millions of lines of a plain list all that withoutNote looks for.
-func isUnusual(r rune) bool {
-	switch r {
-	case ',', ';', '|', '(', '+':
-		return true
+func isUnusual(cell string) bool {
+	for i := range len(cell) {
+		if unusualBytes[cell[i]] {
+			return true
+		}
 	}
-	return r <= ' ' || r > unicode.MaxASCII
+	return false
 }
+
+var unusualBytes = func() (is [256]bool) {
+	for c := range is {
+		is[c] = c <= ' ' || c > unicode.MaxASCII || strings.ContainsRune(",;|(+", rune(c))
+	}
+	return is
+}()
 
 func withoutNote(cell string, delimited bool, kind Format) (string, error) {
 	if err := refuseRule(cell); err != nil {

@@ -77,6 +77,9 @@ type lineFeeds struct {
 
 func (r *lineFeeds) Read(p []byte) (int, error) {
 	n, err := r.text.Read(p)
+	if r.last != '\r' && bytes.IndexByte(p[:n], '\r') < 0 {
+		return n, err
+	}
 	kept := p[:0]
 	for _, c := range p[:n] {
 		if c == '\r' {

@@ -31,9 +31,10 @@ func Normalize(raw string) (string, error) {
 // Resolve returns the normalised URL that ref means on the page at base, which
 // is normalised or empty. For many references, use a Resolver.
 func Resolve(base, ref string) (string, error) {
-	var r Resolver
+	room := append(make([]byte, 0, 2*(len(ref)+len(base))+8), ref...) // one allocation, for the reference, the base and most results
+	r := Resolver{base: room[len(ref) : len(ref) : len(ref)+len(base)], url: room[len(ref)+len(base) : len(ref)+len(base)]}
 	r.SetBase(base)
-	url, ok := r.Resolve([]byte(ref))
+	url, ok := r.Resolve(room[:len(ref):len(ref)])
 	if !ok {
 		return "", fmt.Errorf("%.200q: %w", ref, ErrInvalid)
 	}
