@@ -53,8 +53,28 @@ type Summary struct {
 // Archived marks a text of URLs that an archive has already, so that no password in it is a secret.
 type Archived struct{ io.Reader }
 
-// Write stores the seeds of a text, as package seedfile finds them. If it fails, some parts may be left to Delete.
-func Write(ctx context.Context, objects store.Store, id string, text io.Reader, partTimeout time.Duration, poller *wait.Poller) (Summary, error) {
+// A Pacer is how Write shares its cores.
+type Pacer struct {
+	Poller *wait.Poller
+	// Waited is told of the time in which Write did no work, since it gave way to others or waited for the store.
+	Waited func(time.Duration)
+}
+
+func (p *Pacer) await(something func()) {
+	began := time.Now()
+	if something(); p != nil {
+		p.Waited(time.Since(began))
+	}
+}
+
+func (p *Pacer) yield() {
+	if p != nil && p.Poller.IsDue() {
+		p.await(p.Poller.Yield)
+	}
+}
+
+// Write stores the seeds of a text, as package seedfile finds them. If it fails, some parts may be left to Delete. The pacer may be nil.
+func Write(ctx context.Context, objects store.Store, id string, text io.Reader, partTimeout time.Duration, pacer *Pacer) (Summary, error) {
 	uploads, ctx := contain.WithContext(ctx)
 	uploads.SetLimit(partsAtOnce)
 	var (
@@ -71,11 +91,12 @@ func Write(ctx context.Context, objects store.Store, id string, text io.Reader, 
 		_, _ = packer.Write(part) // a bytes.Buffer does not fail
 		_ = packer.Close()
 		name := partName(id, first)
-		uploads.Go(func() error {
+		upload := func() error {
 			ctx, cancel := context.WithTimeout(ctx, partTimeout)
 			defer cancel()
 			return store.Write(ctx, objects, name, packed.Bytes())
-		})
+		}
+		pacer.await(func() { uploads.Go(upload) })
 		list.Bytes += int64(packed.Len())
 		part, first, textBefore = part[:0], list.Seeds, textBefore+len(part)
 	}
@@ -93,7 +114,7 @@ func Write(ctx context.Context, objects store.Store, id string, text io.Reader, 
 		if list.Seeds == 0 {
 			list.First = url
 		}
-		poller.Yield() // Millions of seeds keep a core busy for seconds.
+		pacer.yield() // Millions of seeds keep a core busy for seconds.
 		list.Seeds++
 		urls.add(func() string { return crawl.SeedEntry(url, 0).URL })
 		domains.add(func() string { return crawl.RegisteredDomain(weburl.Host(url)) })

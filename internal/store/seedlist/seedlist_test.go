@@ -1,12 +1,16 @@
 package seedlist
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 )
 
@@ -34,4 +38,25 @@ func TestALongListHasLargerPartsAndIsReadWhole(t *testing.T) {
 	if !slices.Equal(read, seeds) || slices.Max(sizes) < 2*sizes[0] {
 		t.Errorf("read %d seeds, in parts of %v", len(read), sizes)
 	}
+}
+
+type slowStore struct{ store.Store }
+
+func (slowStore) Put(context.Context, string, io.ReaderAt, int64) error {
+	time.Sleep(time.Second)
+	return nil
+}
+
+func TestThePacerHearsOfEachWaitForTheStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var waited time.Duration
+		began, pacer := time.Now(), &Pacer{Waited: func(d time.Duration) { waited += d }}
+		text := strings.Repeat("http://site.test/"+strings.Repeat("x", 1000)+"\n", 4000)
+		if _, err := Write(t.Context(), slowStore{}, "list", strings.NewReader(text), time.Hour, pacer); err != nil {
+			t.Fatal(err)
+		}
+		if whileReading := time.Since(began) - time.Second; waited == 0 || waited != whileReading {
+			t.Errorf("it heard of %v, want %v", waited, whileReading)
+		}
+	})
 }

@@ -46,10 +46,15 @@ func NewPoller() (*Poller, error) {
 // Close makes Yield return at once from now on.
 func (p *Poller) Close() error { return errors.Join(p.reader.Close(), p.writer.Close()) }
 
+// IsDue reports whether Yield would wait.
+func (p *Poller) IsDue() bool {
+	return p != nil && time.Since(p.created)-time.Duration(p.polled.Load()) >= PollInterval
+}
+
 // Yield lets the network go first, unless it has just had its turn. Long work
 // calls it at least every millisecond, and never under a lock that requests need.
 func (p *Poller) Yield() {
-	if p == nil || time.Since(p.created)-time.Duration(p.polled.Load()) < PollInterval {
+	if !p.IsDue() {
 		return
 	}
 	var token [1]byte

@@ -121,7 +121,8 @@ func (s *Service) storeSeedsOf(ctx context.Context, call *ledger.Call, tenant st
 		return api.SeedList{}, err
 	}
 	room := &boundedStore{Store: s.cfg.Store, check: func(bytes int64) error { return s.cfg.Ledger.SeedLists.Check(id, tenant, bytes) }}
-	stored, err := seedlist.Write(ctx, room, id, text, httpapi.CallTimeout, s.cfg.Poller)
+	pacer := &seedlist.Pacer{Poller: s.cfg.Poller, Waited: httpapi.NoWork(ctx)}
+	stored, err := seedlist.Write(ctx, room, id, text, httpapi.CallTimeout, pacer)
 	record := &wire.SeedListRecord{
 		Tenant: tenant, Expires: time.Now().Add(life).UnixNano(), Seeds: stored.Seeds, Bytes: stored.Bytes, First: stored.First, Distinct: stored.Distinct,
 		Domains: stored.Domains, CreatedBy: by.GetName(), Owner: rules.OwnerOf(by),

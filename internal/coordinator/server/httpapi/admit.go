@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -30,6 +31,7 @@ type admission struct {
 	decoded func()                         // says that its body is, or will never be; it may be called twice
 	leave   func()                         // frees its place in the limiter; it may be called twice
 	pay     func(work time.Duration) error // returns once its tenant has paid for that
+	idle    *atomic.Int64                  // see NoWork
 }
 
 type admissionKey struct{}
@@ -59,6 +61,7 @@ func (router *Router) admit(rt Route) func(huma.Context, func(huma.Context)) {
 			return
 		}
 		admitted := admission{caller: caller, key: r.Header.Get(keyHeader), url: r.URL, conn: connOf(r), leave: func() {}, pay: func(time.Duration) error { return nil }}
+		admitted.idle = new(atomic.Int64)
 		admitted.lapsed, admitted.shown = lapsed, func() rules.Shown { return router.shownBy(r, rt, caller) }
 		if !caller.Operator {
 			limiter := router.cfg.Limiters.of(caller.Tenant, rt.kind())

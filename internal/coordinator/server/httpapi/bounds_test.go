@@ -176,6 +176,25 @@ func TestUploadsOfATenantHaveATenthOfACoreAfterTheFirstMinute(t *testing.T) {
 	})
 }
 
+func TestAnUploadDoesNotPayForItsWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const reads, work, waiting = 600, 100 * time.Millisecond, time.Second // a minute of work, which is saved up
+		admitted := admission{pay: new(Limiters).of("library", UploadWork).meter(t.Context()), idle: new(atomic.Int64)}
+		waited := NoWork(context.WithValue(t.Context(), admissionKey{}, admitted))
+		start, u := time.Now(), Upload{
+			body: strings.NewReader(strings.Repeat("x", reads)), deadline: http.NewResponseController(httptest.NewRecorder()),
+			pay: admitted.pay, idle: admitted.idle,
+		}
+		for _, err := u.Read([]byte{0}); err == nil; _, err = u.Read([]byte{0}) {
+			time.Sleep(work + waiting)
+			waited(waiting)
+		}
+		if took := time.Since(start); took != reads*(work+waiting) {
+			t.Errorf("it took %v, want %v", took, reads*(work+waiting))
+		}
+	})
+}
+
 func TestLargeBodiesAreBoundedTogetherAndEachTenantKeepsRoomForOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, held := NewRouter(Config{Limiters: NewLimiters()}, http.NewServeMux(), prometheus.NewRegistry()), 0

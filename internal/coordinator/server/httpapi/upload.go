@@ -3,8 +3,10 @@ package httpapi
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -21,7 +23,8 @@ type Upload struct {
 	opaque   bool // see TakeAsItIs
 
 	pay      func(work time.Duration) error
-	workFrom time.Time // when the work on the last read began; zero if there is none
+	idle     *atomic.Int64 // since the last read: see NoWork
+	workFrom time.Time     // when the work on the last read began; zero if there is none
 }
 
 // Resolve implements huma.Resolver.
@@ -29,8 +32,20 @@ func (u *Upload) Resolve(ctx huma.Context) []error {
 	r, w := humago.Unwrap(ctx)
 	u.body = bufio.NewReaderSize(io.LimitReader(r.Body, 2*seedfile.MaxBytes), 8*httpBufferBytes) // a connection cuts small reads short
 	u.request, u.deadline = r, http.NewResponseController(w)
-	u.pay = ctx.Context().Value(admissionKey{}).(admission).pay
+	admitted := ctx.Context().Value(admissionKey{}).(admission)
+	u.pay, u.idle = admitted.pay, admitted.idle
 	return nil
+}
+
+// NoWork returns a function by which the reader of a call's Upload says that it has only waited for so long. Its tenant
+// does not pay for that. Otherwise a slow store or a busy coordinator would use up its savings, and then count tenfold.
+func NoWork(ctx context.Context) func(time.Duration) {
+	admitted, isCall := ctx.Value(admissionKey{}).(admission)
+	return func(waited time.Duration) {
+		if isCall {
+			admitted.idle.Add(int64(waited))
+		}
+	}
 }
 
 // TakeAsItIs is for a body that is only stored, and has a bound of its own. The time between
@@ -43,6 +58,9 @@ func (u *Upload) Read(p []byte) (int, error) {
 	var work time.Duration
 	if !u.workFrom.IsZero() {
 		work = time.Since(u.workFrom)
+	}
+	if u.idle != nil {
+		work = max(0, work-time.Duration(u.idle.Swap(0)))
 	}
 	if err := u.pay(work); err != nil {
 		return 0, err
