@@ -77,7 +77,8 @@ func (c *claim) withdraw() {
 func (g *Gate) newClaim(t *remoteTable, l limits, r *wire.GateReport) *claim {
 	h := g.host(r.Host)
 	g.arrivals++
-	c := &claim{table: t, host: h, name: r.Host, arrival: g.arrivals, limits: l, used: time.Duration(r.Used), granted: r.Lent}
+	c, ends := h.roomForClaim()
+	*c = claim{table: t, host: h, name: r.Host, arrival: g.arrivals, limits: l, ends: ends, used: time.Duration(r.Used), granted: r.Lent}
 	c.place.owner, c.charged = c, r.Used > 0
 	h.join(g.now, &c.flow, c, t.owner)
 	t.claims[c.name] = c

@@ -158,6 +158,7 @@ func (g *Gate) settleAddress(a *address) {
 			}
 		}
 		h, leads := f.owner.line.first(), f.mayLead(g.now)
+		g.warm(h)
 		h.leaveLine()
 		if !h.touched { // Otherwise it may be waiting for the inventory, and gets in line again once it is settled.
 			f.noteTurn(a.favour(g.now, f.owner, leads) || jumps)

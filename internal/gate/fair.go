@@ -30,6 +30,7 @@ type fairQueue[T any] struct {
 	weight int           // of the users together, within their tenants' totals
 
 	teams     []*team[T] // by tenant
+	spare     *team[T]   // room for the next, if any
 	present   int        // those that have members
 	sweepAt   int        // the number of teams at which those that have gone are forgotten
 	ready     queue[team[T]]

@@ -60,6 +60,7 @@ type Gate struct {
 	lastLoss instant       // a request that the gate knows nothing of may have ended this late
 	doubtAt  instant       // see Doubt
 	arrivals int64         // claims so far
+	warmth   byte          // see warm
 }
 
 // A loss is the end of a lease that held a crawl.
@@ -379,7 +380,7 @@ func (g *Gate) hear(s *session, section *wire.GateTable) {
 	}
 	t.owner, t.ignoresRobots, t.pooled, t.starting = section.Owner, section.IgnoresRobots, section.Pooled, section.Starting
 	weight, l := max(int(section.Weight), 1), newLimits(int(section.Connections), time.Duration(section.Delay), time.Duration(section.EmbedDelay))
-	for _, r := range section.Reports {
+	for r := range g.warmReports(t, section.Reports) {
 		r.Want, r.Open, r.Overstays = max(r.Want, 0), max(r.Open, 0), max(r.Overstays, 0)
 		g.hearEvidence(t, r)
 		c := t.claims[r.Host]

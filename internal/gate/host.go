@@ -145,7 +145,7 @@ func (g *Gate) settleTouched() {
 	for len(g.touched) > 0 || g.addressTimers.next() <= g.now {
 		hosts := g.touched
 		g.touched = nil
-		for _, h := range hosts {
+		for h := range g.warmHosts(hosts) {
 			h.touched = g.putOff(h)
 			if !h.touched {
 				g.settle(h)

@@ -47,7 +47,11 @@ func (q *fairQueue[T]) joinTeam(now instant, tenant string) *team[T] {
 	}
 	i, found := q.findTeam(tenant)
 	if !found {
-		t := &team[T]{queue: q, tenant: tenant, total: math.MaxInt32}
+		t := q.spare
+		if t == nil {
+			t = new(team[T])
+		}
+		q.spare, t.queue, t.tenant, t.total = nil, q, tenant, math.MaxInt32
 		t.inReady.owner, t.inNewcomers.owner = t, t
 		q.teams = slices.Insert(q.teams, i, t)
 	}

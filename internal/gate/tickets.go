@@ -50,7 +50,7 @@ func (h *host) waiting() (claims []*claim) {
 // rotate gives out the tickets that are due, and returns when to look again.
 func (g *Gate) rotate(h *host) instant {
 	if h.rotation == nil {
-		h.rotation = &rotation{limits: g.limits(h)}
+		h.rotation, h.room.rotation = &h.room.rotation, rotation{limits: g.limits(h)}
 	}
 	r := h.rotation
 	if r.contended && !g.contended(h) {
