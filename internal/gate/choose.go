@@ -75,8 +75,8 @@ func (h *host) divide(now instant) {
 		*claim
 		weight, perWeight float64
 	}
-	var users []user
-	for _, c := range slices.Concat(slices.DeleteFunc(slices.Clone(h.busy), (*claim).wantsTicket), h.waiting()) {
+	users, busy := make([]user, 0, 4), append(make([]*claim, 0, 4), h.busy...) // Those of most hosts stay on the stack.
+	for _, c := range h.appendWaiting(slices.DeleteFunc(busy, (*claim).wantsTicket)) {
 		users = append(users, user{c, c.effectiveWeight(), c.usable() / c.effectiveWeight()})
 	}
 	slices.SortFunc(users, func(a, b user) int { return cmp.Compare(a.perWeight, b.perWeight) })
@@ -143,11 +143,15 @@ func (g *Gate) refund(h *host) {
 // hasRoomAtHost keeps a part of a widened host from any one tenant's open requests, since there is no telling for how long
 // they will last. Rests do not count, so only a tenant whose requests are slow comes near that.
 func (g *Gate) hasRoomAtHost(h *host) func(*team[claim]) bool {
-	most := math.MaxInt
-	if r := h.rotation; r.widened {
-		most = max(largestPart(r.limits.connections), h.asks.boldest().connections)
-	}
+	most := h.mostForATenant() // This function is short enough to be inlined, so that its result takes no memory.
 	return func(t *team[claim]) bool { return t.occupied < most && !t.isAtMost(g.now) }
+}
+
+func (h *host) mostForATenant() int {
+	if r := h.rotation; r.widened {
+		return max(largestPart(r.limits.connections), h.asks.boldest().connections)
+	}
+	return math.MaxInt
 }
 
 // firstReady is when some claim's own rests allow a turn.

@@ -378,7 +378,10 @@ func (g *Gate) hear(s *session, section *wire.GateTable) {
 		s.tables[t.id] = t
 		g.crawls[t.crawl] = append(g.crawls[t.crawl], t)
 	}
-	t.owner, t.ignoresRobots, t.pooled, t.starting = section.Owner, section.IgnoresRobots, section.Pooled, section.Starting
+	if old, told := t.owner, section.Owner; old.GetTenant() != told.GetTenant() || old.GetTotalWeight() != told.GetTotalWeight() {
+		t.owner = told // Otherwise its hosts go on sharing one copy of the tenant's name, which stays in the cache.
+	}
+	t.ignoresRobots, t.pooled, t.starting = section.IgnoresRobots, section.Pooled, section.Starting
 	weight, l := max(int(section.Weight), 1), newLimits(int(section.Connections), time.Duration(section.Delay), time.Duration(section.EmbedDelay))
 	for r := range g.warmReports(t, section.Reports) {
 		r.Want, r.Open, r.Overstays = max(r.Want, 0), max(r.Open, 0), max(r.Overstays, 0)

@@ -36,6 +36,7 @@ type host struct {
 
 	rotation  *rotation // nil unless it is given out by tickets
 	width     *width    // nil unless Gate.widths has one
+	refusals  *refusals // nil unless Gate.refusals has some
 	wishes    *wishes   // nil unless the site has asked us to slow down
 	*location           // nil unless its address is known
 
@@ -61,7 +62,7 @@ func (g *Gate) host(name string) *host {
 	name = HostName(name)
 	h := g.hosts[name]
 	if h == nil {
-		h = &host{name: name, digest: digest(name), width: g.widths[name]}
+		h = &host{name: name, digest: digest(name), width: g.widths[name], refusals: g.refusals[name]}
 		h.listed = g.inventory.lists(h.digest)
 		h.timer.owner = h
 		h.useRoom()

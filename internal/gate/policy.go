@@ -41,8 +41,11 @@ func (g *Gate) SetHostPolicy(now time.Time, name string, p HostPolicy) {
 
 // policy returns the host's own, or else that of the nearest domain above it that has a wildcard.
 func (g *Gate) policy(host string) HostPolicy {
+	if len(g.policies) == 0 {
+		return HostPolicy{}
+	}
 	p, found := g.policies[host]
-	for !found && host != "" && len(g.policies) > 0 {
+	for !found && host != "" {
 		_, host, _ = strings.Cut(host, ".")
 		p, found = g.policies[Wildcard+host]
 	}

@@ -68,7 +68,7 @@ type refusal struct {
 
 // fullRestsUntil is until when a claim must take full rests.
 func (g *Gate) fullRestsUntil(c *claim) instant {
-	r := g.refusals[c.host.name]
+	r := c.host.refusals
 	if r != nil && (r.latest[0].tenant == c.tenant() || len(r.latest) > 1 && r.latest[1].until+fullRestsFor > r.latest[0].until) {
 		return r.latest[0].until
 	}
@@ -96,6 +96,7 @@ func (g *Gate) addRefusal(host, payer string, added refusal) bool {
 		r = &refusals{host: host, payer: payer, hasNote: g.refused[payer] < maxNotes || added.noted > 0}
 		r.expiry.owner, g.refusals[host] = r, r
 		g.refused[payer]++
+		g.attachRefusals(host, r)
 	}
 	if i := slices.IndexFunc(r.latest, func(old refusal) bool { return old.tenant == added.tenant }); i >= 0 {
 		if added.until < r.latest[i].until+refusalSlack/2 { // It is the same, and later by its time in transit.
@@ -131,8 +132,16 @@ func (g *Gate) restoreRefusals(host string, note *wire.HostNote) {
 	}
 }
 
+// attachRefusals spares the host of that name a lookup at each of its orders.
+func (g *Gate) attachRefusals(name string, r *refusals) {
+	if h := g.hosts[name]; h != nil {
+		h.refusals = r
+	}
+}
+
 func (g *Gate) forgetRefusals(r *refusals) {
 	delete(g.refusals, r.host)
+	g.attachRefusals(r.host, nil)
 	if g.refused[r.payer]--; g.refused[r.payer] == 0 {
 		delete(g.refused, r.payer)
 	}

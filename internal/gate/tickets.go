@@ -35,7 +35,9 @@ type rotation struct {
 }
 
 // waiting returns the claims that want a ticket.
-func (h *host) waiting() (claims []*claim) {
+func (h *host) waiting() []*claim { return h.appendWaiting(make([]*claim, 0, 4)) }
+
+func (h *host) appendWaiting(claims []*claim) []*claim {
 	for _, p := range h.resting {
 		claims = append(claims, p.owner)
 	}
