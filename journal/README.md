@@ -273,6 +273,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 370 | [Where the time goes](370-where-the-time-goes.md) |
 | 371 | [Less for the gate to do at each host of a national crawl](371-less-for-the-gate.md) |
 | 372 | [Why a national crawl fetched only one page of each host](372-one-page-of-each-host.md) |
+| 490 | [The gate waits for memory](490-the-gate-waits-for-memory.md) |
 | 388 | [The last check of format 14](388-the-last-check-of-format-14.md) |
 | 275 | [A backlog keeps claims](275-a-backlog-keeps-claims.md) |
 | 293 | [A record of the links and embeds that scripts add](293-what-else-scripts-add.md) |
