@@ -108,6 +108,7 @@ func (r *run) send(x exchange) *exchange {
 	} else if x.Status/100 == 2 && x.read != nil {
 		x.read(&x)
 	}
+	x.Partial = x.Status/100 == 2 && x.Method != "GET" && isPartial(x.data)
 	call := x.Call
 	r.history.add(Event{Call: &call})
 	return &x

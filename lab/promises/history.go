@@ -87,6 +87,7 @@ type Call struct {
 	Type, Text   string   `json:",omitempty"` // of an error's body
 	Crawls       []View   `json:",omitempty"`
 	Unsafe       []View   `json:",omitempty"` // the result of a status that shows a change which the store lacks
+	Partial      bool     `json:",omitempty"` // the answer to a change says only what that is about
 	Last         bool     `json:",omitempty"` // the last page of a list
 	Parts        []Part   `json:",omitempty"`
 	Recs         [][2]int `json:",omitempty"` // a download's records, as runs of Rec.ID

@@ -141,7 +141,12 @@ func (j *judge) quiet(from, to float64) bool {
 // current reports whether an answer's counts must be the very latest. By docs/api.md they are
 // those last witnessed if the store is away, or has kept the answer waiting for a second.
 func (j *judge) current(call *Call) bool {
-	return call.T1-call.T0 < 0.9 && !slices.ContainsFunc(j.Faults, func(f *Fault) bool {
+	return call.T1-call.T0 < 0.9 && !j.storeTroubled(call)
+}
+
+// storeTroubled reports whether the coordinators could not rely on the store during a call, or in the 15 s before.
+func (j *judge) storeTroubled(call *Call) bool {
+	return slices.ContainsFunc(j.Faults, func(f *Fault) bool {
 		return f.T0 < call.T1 && f.T1 > call.T0-15 && (strings.Contains(f.Name, "store") && f.Name != "cut-worker-from-store" || f.Name == "folder-away" || f.Name == "cut-gateway")
 	})
 }

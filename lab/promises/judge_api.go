@@ -24,6 +24,9 @@ func (j *judge) judgeAnswers() {
 			want := map[bool]int{true: 403, false: 404}[call.Crawl == ""]
 			j.check(24, call.Status == want || call.Status == 0 || call.Status == 503, "%v: %s got %d for %s %s", call, call.As, call.Status, call.Method, call.Path)
 		}
+		if call.Partial {
+			j.judgePartial(call)
+		}
 		for _, v := range call.Crawls {
 			j.check(24, v.Tenant == call.As, "%v showed %s a crawl of %s", call, call.As, v.Tenant)
 			j.check(9, v.State == "queued" == (v.Position >= 1), "%v: crawl %s is %s, at position %d", call, v.ID, v.State, v.Position)
