@@ -33,6 +33,7 @@ import (
 
 	"github.com/harborlight/fairshare/lab/audit"
 	"github.com/harborlight/fairshare/lab/fault"
+	"github.com/harborlight/fairshare/lab/internal/link"
 	"github.com/harborlight/fairshare/lab/internal/wait"
 	"github.com/harborlight/fairshare/lab/load"
 	"github.com/harborlight/fairshare/lab/meter"
@@ -114,6 +115,13 @@ type Target struct {
 // Run starts a synthetic web and a cluster, drives the workload, and stops them again.
 // The error is nil if the run could be judged, whatever the verdict.
 func Run(ctx context.Context, o Options) (*audit.Report, error) {
+	if trip := o.Workload.Cluster.RoundTrip; trip > 0 {
+		stop, err := link.Delay(trip / 2)
+		if err != nil {
+			return nil, err
+		}
+		defer stop()
+	}
 	sites, err := startWeb(o)
 	if err != nil {
 		return nil, err

@@ -125,15 +125,19 @@ func each[T any](items []T, do func(T)) {
 
 func (a *auditor) open(names ...string) {
 	for _, name := range names {
-		a.checks = append(a.checks, Check{Name: name, Known: a.Workload.Judge.Known[name]})
+		a.checks = append(a.checks, Check{Name: name})
 	}
+}
+
+func (a *auditor) check(name string) *Check {
+	return &a.checks[slices.IndexFunc(a.checks, func(c Check) bool { return c.Name == name })]
 }
 
 func (a *auditor) breach(name, format string, args ...any) {
 	const mostExamples = 5
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	check := &a.checks[slices.IndexFunc(a.checks, func(c Check) bool { return c.Name == name })]
+	check := a.check(name)
 	if check.Breaches++; len(check.Examples) < mostExamples {
 		check.Examples = append(check.Examples, fmt.Sprintf(format, args...))
 	}

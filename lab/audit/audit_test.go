@@ -358,14 +358,18 @@ func TestSharesAreWeightedMaxMinOfCapacity(t *testing.T) {
 	}
 }
 
-func TestAKnownBugIsReportedAndFailsNoRun(t *testing.T) {
+func TestAKnownBugIsReportedAndFailsNoRunAboveItsFloor(t *testing.T) {
 	m := newModel(4, 6*time.Minute)
-	m.Workload.Judge = workload.Judge{Share5m: 0.9, Known: map[string]string{Shares: "P2"}}
+	m.Workload.Judge = workload.Judge{Share5m: 0.9}
 	m.submit(workload.Crawl{Site: web.Site{Name: "one", LatencyMS: 100}, Terms: workload.Terms{Connections: 9}, IgnoreRobots: true, Background: true})
 	var page int64
 	m.occupy(2, 0, m.End+time.Second, &page)
-	if report := Judge(&m.Run); !report.Passed() || !strings.Contains(report.String(), "known bug P2") {
-		t.Error(report)
+	for floor, passes := range map[float64]bool{0.49: true, 0.51: false} {
+		known := &m.Workload.Judge.KnownIssues.Shares
+		known.Issue, known.Floor = 713, floor
+		if report := Judge(&m.Run); report.Passed() != passes || strings.Contains(report.String(), "known bug 713") != passes {
+			t.Errorf("with a floor of %v: %v", floor, report)
+		}
 	}
 }
 

@@ -256,6 +256,11 @@ func (a *auditor) applyBars(r *Report) {
 		if r.Busy < bars.Busy {
 			a.breach(Shares, "%.1f%% of usable slots were busy, not %.0f%%", 100*r.Busy, 100*bars.Busy)
 		}
+		known := bars.KnownIssues.Shares
+		within := func(worst Worst, bar float64) bool { return bar == 0 || worst.Least >= min(bar, known.Floor) }
+		if within(r.Share5m, bars.Share5m) && within(r.Share30s, bars.Share30s) && r.Busy >= bars.Busy {
+			a.check(Shares).Known = known.Issue
+		}
 	}
 	if bars.Turns > 0 {
 		a.open(Turns)

@@ -92,7 +92,11 @@ func (a *auditor) checkRecovery(r *Report) {
 	if len(r.Recovery) == 0 {
 		a.breach(Recovery, "no fault was seen to hit a crawl's holder")
 	}
-	bar := a.Workload.Judge.Recovery
+	bar, known := a.Workload.Judge.Recovery, a.Workload.Judge.KnownIssues.Recovery
+	beyondFloor := func(f Fault) bool { return f.Recovery.Quantile(0.99) > known.Floor.Seconds() }
+	if len(r.Recovery) > 0 && !slices.ContainsFunc(r.Faults, beyondFloor) {
+		a.check(Recovery).Known = known.Issue
+	}
 	for _, f := range r.Faults {
 		if p99 := f.Recovery.Quantile(0.99); p99 > bar.Seconds() {
 			a.breach(Recovery, "after the %s at %.1fs, 99 in 100 of %d crawls needed up to %s to save again, not %v", f.Do, f.AtSeconds, len(f.Recovery), showSeconds(p99), bar)

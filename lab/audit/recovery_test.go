@@ -38,6 +38,17 @@ func TestRecoveryIsHeldToItsBar(t *testing.T) {
 	}
 }
 
+func TestAKnownBugExcusesNoRecoveryBeyondItsFloor(t *testing.T) {
+	for floor, passes := range map[time.Duration]bool{takeoverTakes + time.Second: true, takeoverTakes: false} {
+		s := newScene()
+		bars := &s.Workload.Judge
+		bars.Recovery, bars.KnownIssues.Recovery.Issue, bars.KnownIssues.Recovery.Floor = time.Second, 168, floor
+		if report := Judge(&s.Run); report.Passed() != passes {
+			t.Errorf("with a floor of %v: %v", floor, report)
+		}
+	}
+}
+
 func TestOneCrawlInAHundredMayRecoverLateFromEachFault(t *testing.T) {
 	for name, test := range map[string]struct {
 		slow, slowAlone int // of a hundred, those that are slow, and how many of those have a fault of their own

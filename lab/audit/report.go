@@ -69,7 +69,7 @@ type Check struct {
 	Name     string   `json:"name"`
 	Breaches int      `json:"breaches"`
 	Examples []string `json:"examples,omitempty"`
-	Known    string   `json:"known,omitempty"` // the open bug that is expected to break it
+	Known    int      `json:"known,omitempty"` // the open bug that broke it, no worse than it is known to
 }
 
 // Totals say how much there was to judge.
@@ -213,7 +213,7 @@ func (s Sample) MarshalJSON() ([]byte, error) {
 func (r *Report) Broken() []string {
 	var names []string
 	for _, c := range r.Checks {
-		if c.Breaches > 0 && c.Known == "" {
+		if c.Breaches > 0 && c.Known == 0 {
 			names = append(names, c.Name)
 		}
 	}
@@ -403,8 +403,8 @@ func (r *Report) printVerdict(p *printer) {
 			held = append(held, c.Name)
 			continue
 		}
-		if c.Known != "" {
-			p.row("BROKEN: "+c.Name, "%d times, as expected of known bug %s", c.Breaches, c.Known)
+		if c.Known != 0 {
+			p.row("BROKEN: "+c.Name, "%d times, as expected of known bug %d", c.Breaches, c.Known)
 		} else {
 			p.row("BROKEN: "+c.Name, "%d times", c.Breaches)
 		}

@@ -114,6 +114,16 @@ func (s *story) lostResting(l losses, p period) (requests int) {
 	return requests
 }
 
+// lostOfShare puts the loss down to narrowness if the crawl was hardly idle, as one of many hosts seldom is.
+func (s *story) lostOfShare(l losses, p period) (requests int) {
+	requests = s.lostResting(l, p)
+	lost := time.Duration((1 - s.dues.worst.fraction) * float64(p.length()))
+	if _, idle := l.largest(); idle < lost/3 {
+		l.add("too few requests at once", p.from, p.from+lost)
+	}
+	return requests
+}
+
 // lostInLife divides all the time that a crawl took beyond its site's and its rests.
 func (s *story) lostInLife(l losses, end time.Duration) (requests int) {
 	if s.lostStarting(l); len(s.requests) == 0 {
@@ -168,11 +178,7 @@ func (s *story) describe(p period) Straggler {
 func (s *story) explain(p period, l losses) Straggler {
 	d := s.describe(p)
 	what, total := l.largest()
-	if what == "" {
-		what = "too few requests at once"
-		l.add(what, p.from, p.until)
-	}
-	d.LostIn, d.Lost, d.Said = what, total.Seconds(), "not asked"
+	d.LostIn, d.Lost, d.Said = cmp.Or(what, "nothing"), total.Seconds(), "not asked"
 	periods := l[what]
 	if len(periods) == 0 {
 		return d

@@ -89,13 +89,14 @@ func (a *auditor) explainTail() Tail {
 	}
 	missed := len(slices.DeleteFunc(slices.Clone(shares), func(m measurement) bool { return !m.missedShare() }))
 	resting := func(m measurement, l losses) int { return m.lostResting(l, m.period) }
+	sharing := func(m measurement, l losses) int { return m.lostOfShare(l, m.period) }
 	living := func(m measurement, l losses) int { return m.lostInLife(l, m.until) }
 	starting := func(m measurement, l losses) int { m.lostStarting(l); return 0 }
 	showShare := func(badness float64) string { return showPart(-badness) }
 	widths := a.gatherWidths()
 	return Tail{
 		Lists: []Stragglers{
-			worstOf("share", shares, max(missed, len(shares)/100), showShare, resting),
+			worstOf("share", shares, max(missed, len(shares)/100), showShare, sharing),
 			worstOf("stretch", stretches, len(stretches)/100, showRatio, living),
 			worstOf("start", starts, len(starts)/100, showWait, starting),
 			worstOf("recovery", orphans, len(orphans)/100, showWait, resting),

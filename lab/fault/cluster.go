@@ -30,6 +30,8 @@ type Cluster struct {
 	LogDir string   `json:"-"`
 	// Links are what can be cut, by the name of a worker, workload.TheStore or workload.TheResolver.
 	Links map[string]Link `json:"-"`
+	// PauseSites is nil unless the lab's own process serves them.
+	PauseSites func(time.Duration) `json:"-"`
 
 	mu     sync.Mutex // guards the nodes
 	extras []*Node    // measured, and never signalled

@@ -62,6 +62,18 @@ func TestLostRackTakesItsWorkersAndTheirDisks(t *testing.T) {
 	}
 }
 
+func TestOnlyTheSitesStutterIsToldToTheAudit(t *testing.T) {
+	c, pauses := sleepers(t), 0
+	c.PauseSites = func(time.Duration) { pauses++ }
+	stutter := func(target string) workload.Fault {
+		return workload.Fault{Do: workload.Stutter, Target: target, Pause: time.Millisecond, Every: 2 * time.Millisecond, For: 10 * time.Millisecond}
+	}
+	done, err := c.Inject(t.Context(), []workload.Fault{stutter("w1"), stutter(workload.TheSites)}, 1, observer{time.Now()}, func(string) {})
+	if err != nil || len(done) != 1 || done[0].Nodes[0] != workload.TheSites || pauses == 0 || c.Nodes[2].busy {
+		t.Errorf("%+v after %d pauses: %v", done, pauses, err)
+	}
+}
+
 type countedLink struct{ cuts int }
 
 func (l *countedLink) Cut(bool) error { l.cuts++; return nil }

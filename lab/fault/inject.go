@@ -70,14 +70,14 @@ func (c *Cluster) Inject(ctx context.Context, schedule []workload.Fault, seed ui
 		return nil
 	})
 	err := group.Wait()
-	return slices.DeleteFunc(done, func(f record.Fault) bool { return f.Do == workload.Starve }), err
+	return slices.DeleteFunc(done, func(f record.Fault) bool { return !isExcused(f) }), err
 }
 
 // aim picks the fault's victims among the nodes that are in good health, and marks them as taken.
 func (c *Cluster) aim(ctx context.Context, f workload.Fault, o Observer, random *rand.Rand) ([]*Node, error) {
 	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
 	defer cancel()
-	if f.Target == workload.TheStore || f.Target == workload.TheResolver {
+	if f.Target == workload.TheStore || f.Target == workload.TheResolver || f.Target == workload.TheSites {
 		return []*Node{{Name: f.Target}}, nil
 	}
 	for {
@@ -141,6 +141,8 @@ func (c *Cluster) strike(ctx context.Context, f workload.Fault, nodes []*Node, o
 		return c.cut(ctx, f, o, done, say)
 	case f.Do == workload.Starve:
 		return c.starve(ctx, f, nodes, func(verb string) { say(verb, *done) })
+	case f.Do == workload.Stutter:
+		return c.stutter(ctx, f, nodes, o, done, say)
 	case f.Do == workload.Restore:
 		done.At = time.Since(o.Epoch())
 		say("restore the ledger at", *done)

@@ -126,7 +126,11 @@ func (x *exchange) answer() bool {
 			return x.respond(429, textType+"Retry-After: "+strconv.Itoa(int(RetryAfter.Seconds()))+"\r\n", []byte("Slow down.\n"))
 		}
 	}
-	if !x.conn.linger(site.cores.latency(x.Start, site.LatencyOf(x.Ref.Class(), x.Start-site.born))) {
+	work := site.LatencyOf(x.Ref.Class(), x.Start-site.born)
+	if site.CachedFront > 0 && (x.Ref.Class() == Robots || x.Ref.IsPage() && x.Ref.Number() == 0) {
+		work = min(work, cachedLatency)
+	}
+	if !x.conn.linger(site.cores.latency(x.Start, work)) {
 		return x.abort()
 	}
 	switch {
@@ -231,6 +235,7 @@ func (x *exchange) appendHead(b []byte, status int, headers string, length int, 
 // finish logs the request and then sends the last of its response. It reads the clock
 // before it looks for the client, so an End that is not Aborted is one that the client stayed for.
 func (x *exchange) finish(last []byte) bool {
+	x.server.sitOutPause()
 	x.End = x.server.now()
 	x.Aborted = x.Aborted || x.conn.gone()
 	if x.release != nil {

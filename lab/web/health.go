@@ -20,11 +20,28 @@ func (s *Server) watchStalls(ctx context.Context) {
 	for before := s.now(); wait.Sleep(ctx, step); {
 		now := s.now()
 		if due := before + step; now-due >= longEnough {
-			s.journal.mu.Lock()
-			s.journal.stalls = append(s.journal.stalls, Stall{From: due, Until: now})
-			s.journal.mu.Unlock()
+			s.journal.addStall(due, now)
 		}
 		before = now
+	}
+}
+
+func (j *journal) addStall(from, until time.Duration) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.stalls = append(j.stalls, Stall{From: from, Until: until})
+}
+
+// Pause has the sites act as if their process stood still for so long: they neither see a request nor end an answer.
+func (s *Server) Pause(d time.Duration) {
+	now := s.now()
+	s.pausedUntil.Store(int64(now + d))
+	s.journal.addStall(now, now+d)
+}
+
+func (s *Server) sitOutPause() {
+	if until := s.pausedUntil.Load(); until > 0 {
+		time.Sleep(time.Duration(until) - s.now())
 	}
 }
 

@@ -37,6 +37,8 @@ type Server struct {
 	descriptors uint64       // that the process may have
 	open        atomic.Int64 // connections
 
+	pausedUntil atomic.Int64
+
 	journal journal
 	serial  atomic.Uint32
 	sites   sync.Map // domain to *liveSite
@@ -154,6 +156,7 @@ func (s *Server) serve(socket *net.TCPConn) {
 			}
 			continue
 		}
+		s.sitOutPause()
 		x := exchange{server: s, conn: c, site: site, head: head}
 		x.Request = Request{Start: s.now(), Ref: site.locate(number, &head), Serial: s.serial.Add(1), Head: head.withoutBody}
 		x.RoundTripUS = roundTrip

@@ -43,6 +43,7 @@ type Site struct {
 	Port     int // in its URLs; this alone is not in the name
 
 	LatencyMS   int
+	CachedFront int // if 1, its front page and robots.txt come from a cache, in cachedLatency
 	SlowAfterMS int // counted from the site's first request
 	SlowMS      int // the latency from then on
 	NameMS      int // that a lookup takes
@@ -83,6 +84,8 @@ type Site struct {
 	LimitPerSecond int
 }
 
+const cachedLatency = 30 * time.Millisecond
+
 // RetryAfter is what a host over its limit asks for.
 const RetryAfter = time.Second
 
@@ -102,7 +105,7 @@ func (s *Site) parameters() []parameter {
 		{"x", (*int)(&s.Trouble)}, {"xa", &s.TroubleAfterS}, {"xf", &s.TroubleForS},
 		{"z", &s.Encoding}, {"q", &s.NameMS}, {"s", &s.Server}, {"c", &s.Cores}, {"w", &s.ThirdParties},
 		{"ry", (*int)(&s.Registry)}, {"eh", &s.EndlessHosts}, {"j", &s.Scripts}, {"jb", &s.Built}, {"g", &s.Changing},
-		{"jp", &s.Posted}, {"jc", &s.Clicked}, {"sm", &s.Sitemap},
+		{"jp", &s.Posted}, {"jc", &s.Clicked}, {"sm", &s.Sitemap}, {"cf", &s.CachedFront},
 	}
 }
 

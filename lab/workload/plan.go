@@ -240,7 +240,7 @@ func (s Site) draw(name string, r *rand.Rand) web.Site {
 		Embeds: party, EmbeddedFiles: s.EmbeddedFiles.draw(r),
 		Trouble: trouble, TroubleAfterS: s.TroubleAfterS.draw(r), TroubleForS: s.TroubleForS.draw(r),
 		Encoding: s.Encoding.draw(r), NameMS: s.NameMS.draw(r), Server: s.Server.draw(r), Cores: s.Cores.draw(r), ThirdParties: s.ThirdParties.draw(r),
-		Posted: s.Posted.draw(r), Clicked: s.Clicked.draw(r),
+		CachedFront: s.CachedFront.draw(r), Posted: s.Posted.draw(r), Clicked: s.Clicked.draw(r),
 		Scripts: s.Scripts.draw(r), Built: s.Built.draw(r), Changing: s.Changing.draw(r), RealWeight: s.RealWeight.draw(r), FileKB: s.FileKB.draw(r),
 	}
 }

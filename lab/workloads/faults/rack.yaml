@@ -8,7 +8,7 @@ cluster: {coordinators: 3, workers: 300, racks: 4, env: [GOMAXPROCS=1]}
 store: {metered: true}
 tenants: {count: 400}
 watch: {status: 2s, partitions: 30s}
-judge: {recovery: 3s, known: {recovery: P6}}
+judge: {recovery: 3s, known: {recovery: {issue: 168, floor: 4.5s}}}
 
 groups:
   # Each finds 30,000 URLs a second, so it has millions when the rack goes.

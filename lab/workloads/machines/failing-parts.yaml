@@ -3,7 +3,7 @@ about: a full cluster with busy users, for slow and full disks, a slow store, ba
 # Give the coordinators --seal-size 2MB --seal-age 100s --gc-grace 20s --gc-period 5s --keep-ended 45s.
 seed: 8521
 warmup: 20s
-judge: {share_5m: 0.9, known: {shares: P2}}
+judge: {share_5m: 0.9, known: {shares: {issue: 713, floor: 0.75}}}
 duration: 16m
 drain: 3m
 cluster: {coordinators: 3, workers: 16, racks: 4}
