@@ -24,6 +24,7 @@ func plantedBugs() map[string][]string {
 		"a new holder forgets the pages that were open":             {"forget-open-pages"},
 		"a borrower reports before it has stored":                   {"early-report"},
 		"records are taken from a loan that has expired":            {"expired-loan-records"},
+		"records are taken again from a repeated exchange":          {"repeated-records"},
 		"memory is given back after its account has closed":         {"charge-closed-account"},
 		"a URL is tried again before its host has answered another": {"no-control"},
 		"a borrower outlasts its loan":                              {"endless-loan"},

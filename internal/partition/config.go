@@ -32,7 +32,7 @@ type Config struct {
 
 	Outages
 
-	// ChargeRecords is told of the records of failures, which stay in memory until they are committed.
+	// ChargeRecords is told of the records of failures and of borrowers, which stay in memory until they are committed.
 	// HasMemory reports whether there is room for more, and otherwise has Wake called once there is. Both may be nil.
 	ChargeRecords func(bytes int64)
 	HasMemory     func() bool
