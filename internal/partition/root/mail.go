@@ -32,6 +32,9 @@ type batch struct {
 	links      int64
 	embeds     int64
 	reviewedAt int64 // one more than Root.commits, when forgetTaken last looked at it
+
+	// The first passed parts, as they are adopted, have taken the batch or have nothing in it. That holds while Root.divisions is this.
+	passed, divisions int
 }
 
 func (r *Root) holdMail(o *outbox, report *wire.PartReport) {
@@ -41,7 +44,7 @@ func (r *Root) holdMail(o *outbox, report *wire.PartReport) {
 	for _, b := range report.Outbox {
 		if b.Sequence <= o.held {
 			continue
-		} else if r.mailBytes > maxHeldBytes && len(o.batches) > 0 {
+		} else if r.isFullFor(o) {
 			return
 		}
 		sorted := &batch{sequence: b.Sequence, parcels: slices.Clone(b.Parcels)}
@@ -53,6 +56,8 @@ func (r *Root) holdMail(o *outbox, report *wire.PartReport) {
 	}
 	o.held = max(o.held, report.OutboxThrough)
 }
+
+func (r *Root) isFullFor(o *outbox) bool { return r.mailBytes > maxHeldBytes && len(o.batches) > 0 }
 
 func sizeOf(parcel *wire.Parcel) int64 { return parcelBytes + int64(len(parcel.Data)) }
 
@@ -73,13 +78,29 @@ func (b *batch) parcelsFor(to *wire.AdoptedPart) (common, own []*wire.Parcel) {
 
 // isTaken needs a view that covers the buckets.
 func (r *Root) isTaken(of view, from *part, b *batch) bool {
-	return !slices.ContainsFunc(r.parts, func(to *part) bool {
-		if to == from || hasTaken(of(to), from, b) {
+	return !slices.ContainsFunc(r.parts, func(to *part) bool { return to != from && awaits(of(to), from, b) })
+}
+
+// isTakenAsAdopted is isTaken for the view that each answer needs. Cursors only rise, so it goes on where it last stopped.
+func (r *Root) isTakenAsAdopted(from *part, b *batch) bool {
+	if b.divisions != r.divisions {
+		b.passed, b.divisions = 0, r.divisions
+	}
+	for ; b.passed < len(r.parts); b.passed++ {
+		if to := r.parts[b.passed]; to != from && awaits(to.adopted, from, b) {
 			return false
 		}
-		common, own := b.parcelsFor(of(to))
-		return len(common)+len(own) > 0
-	})
+	}
+	return true
+}
+
+// awaits reports whether a batch has a parcel for a part that has not taken it.
+func awaits(to *wire.AdoptedPart, from *part, b *batch) bool {
+	if hasTaken(to, from, b) {
+		return false
+	}
+	common, own := b.parcelsFor(to)
+	return len(common)+len(own) > 0
 }
 
 // forgetTaken drops the parcels of a sender of which the root has committed that they are taken. The next root
@@ -119,7 +140,7 @@ func (r *Root) mailUnderWay() (links, embeds int64, underWay bool) {
 	for _, from := range r.parts {
 		underWay = underWay || from.held < from.adopted.State.GetLastBatch()
 		for _, b := range from.batches {
-			if !covered || !r.isTaken(adopted, from, b) {
+			if !covered || !r.isTakenAsAdopted(from, b) {
 				links, embeds, underWay = links+b.links, embeds+b.embeds, true
 			}
 		}

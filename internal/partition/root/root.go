@@ -59,6 +59,7 @@ type Root struct {
 	position *wire.Position // as committed
 
 	commits       int64 // that this holder has made
+	divisions     int   // how often it has adopted a part with other buckets than before
 	archiveBytes  int64 // with all that is adopted
 	mailBytes     int64
 	knowsAllUnder *int64 // a version of max_pages under which it has had all parts: see freePages
@@ -147,7 +148,10 @@ func (r *Root) Adopt(now time.Time, report *wire.PartReport) error {
 		}
 		p.adopted = adoptedAt(report, before)
 		r.archiveBytes += report.Position.ArchiveBytes - before.Position.ArchiveBytes
-		r.sortParts()
+		if report.FirstBucket != before.FirstBucket || report.EndBucket != before.EndBucket {
+			r.divisions++
+			r.sortParts()
+		}
 	}
 	p.status, p.token, p.number = report.Status, report.Token, report.Number
 	r.holdMail(&p.outbox, report)
@@ -242,6 +246,7 @@ func (r *Root) Answer(now time.Time, report *wire.PartReport) *wire.PartAnswer {
 	answer.FilesAllowed = p.filesAllowed
 	r.forgetTaken(p)
 	answer.ConfirmedBatch, answer.MailHeld, answer.Mail = p.outbox.confirmed(), p.outbox.held, r.mailFor(p, report.Taken)
+	answer.MailIsFull = r.isFullFor(&p.outbox)
 	return answer
 }
 

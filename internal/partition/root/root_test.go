@@ -208,6 +208,9 @@ func TestMailForAPartThatIsAwayHoldsUpNoOtherMailUntilTheRootIsFull(t *testing.T
 			t.Fatalf("after %d batches, %d are confirmed", sequence, confirmed)
 		}
 	}
+	if !r.Answer(time.Time{}, report(1, 1, nil)).MailIsFull || r.Answer(time.Time{}, report(2, 1, nil)).MailIsFull {
+		t.Error("only the part whose mail fills the root should be told to send no more")
+	}
 	if taken != maxHeldBytes/megabyte {
 		t.Errorf("part 2 got %d batches", taken)
 	}

@@ -256,8 +256,20 @@ func (w *world) hear(h *toyHolder, m message) {
 	}
 }
 
+// checkMail compares what a root remembers of its batches with what it would find afresh.
+func (w *world) checkMail(r *Root) {
+	for _, from := range r.parts {
+		for _, b := range from.batches {
+			if r.covers(adopted) && r.isTakenAsAdopted(from, b) != r.isTaken(adopted, from, b) {
+				w.t.Fatalf("the root is wrong about batch %d of part %d", b.sequence, from.adopted.Number)
+			}
+		}
+	}
+}
+
 // commitRoot takes two steps, between which the root goes on answering.
 func (w *world) commitRoot(h *toyHolder) {
+	w.checkMail(h.root)
 	c, checkpoint := h.committing, len(w.now().log) > 20
 	if c == nil {
 		if h.root.IsDue(time.Time{}) {
