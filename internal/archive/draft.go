@@ -18,18 +18,18 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// A draft is a file's own object, which exists only as the store reads it. Each reading of a
+// A draft is an object of a file's own, which exists only as the store reads it. Each reading of a
 // span is checked against its checksum, so all yield the same bytes, and the
 // digests, which see each byte once, describe whichever try the store keeps.
 type draft struct {
 	ctx    context.Context
 	sealer Sealer
 	info   []byte
-	spans  []*wire.Span // all of the file's
+	spans  []*wire.Span // all of the file's, or that run of them whose copies the object has
 	copied []*wire.Span // those that lie in packs, with their starts counted from the end of info
 	size   int64
 
-	entries sync.Map // by a span's Ref, once they have been read
+	entries *sync.Map // by a span's Ref, once they have been read
 
 	mu            sync.Mutex
 	current, next *window   // the next is read while the current one is sent
@@ -40,7 +40,7 @@ type draft struct {
 }
 
 func newDraft(ctx context.Context, s Sealer, info []byte, spans []*wire.Span) *draft {
-	d := &draft{ctx: ctx, sealer: s, info: info, spans: spans}
+	d := &draft{ctx: ctx, sealer: s, info: info, spans: spans, entries: new(sync.Map)}
 	for _, span := range spans {
 		if !inExtent(span) {
 			d.copied = append(d.copied, &wire.Span{Start: d.size, Ref: span.Ref, Entries: span.Entries})
@@ -76,15 +76,22 @@ func (d *draft) storeWhole(file *wire.SealedFile, opening []byte, before *wire.D
 	return nil
 }
 
-// storeBesideExtents uploads a file's own object and its layout.
-func (d *draft) storeBesideExtents(file *wire.SealedFile) error {
+// storeWithLayout uploads a file's own objects and its layout. Each object fits in memory, so no span is read twice.
+func (d *draft) storeWithLayout(file *wire.SealedFile) error {
 	file.Layout = new(wire.Layout)
-	if err := d.sealer.Store.Put(d.ctx, OwnObject(file), d, d.size); err != nil {
-		return err
+	var places []*wire.Span
+	for n, info, rest := 0, d.info, d.spans; len(rest) > 0; n, info = n+1, nil {
+		own := newDraft(d.ctx, d.sealer, info, firstInMemory(rest, int64(len(info))))
+		own.entries, rest = d.entries, rest[len(own.spans):]
+		name := ownObject(file, n)
+		if err := d.sealer.Store.Put(d.ctx, name, own, own.size); err != nil {
+			return err
+		}
+		places = append(places, own.places(name)...)
 	}
 	calls, ctx := contain.WithContext(d.ctx)
 	calls.SetLimit(parallelReads)
-	calls.Go(func() error { return storeLayout(ctx, d.sealer.Store, file, d.spans) })
+	calls.Go(func() error { return storeLayout(ctx, d.sealer.Store, file, places) })
 	for _, span := range d.spans {
 		if ref := pack.Entries(span); ref != nil && inExtent(span) && ctx.Err() == nil {
 			calls.Go(func() error {
@@ -97,6 +104,37 @@ func (d *draft) storeBesideExtents(file *wire.SealedFile) error {
 		}
 	}
 	return cmp.Or(calls.Wait(), d.ctx.Err())
+}
+
+// firstInMemory returns the first spans, whose copies fit in wholeBytes beside so many other bytes.
+// They end where a record does, so they pass that size if their first copied record does.
+func firstInMemory(spans []*wire.Span, beside int64) []*wire.Span {
+	var copied int64
+	whole := 0 // spans, up to the end of a record, with something to copy among them
+	for i, span := range spans {
+		if !inExtent(span) {
+			copied += span.Ref.Length
+		}
+		if !inExtent(span) && beside+copied > wholeBytes && whole > 0 {
+			return spans[:whole]
+		}
+		if !span.Continued && copied > 0 {
+			whole = i + 1
+		}
+	}
+	return spans
+}
+
+// places returns where the draft's spans lie once it is stored under a name.
+func (d *draft) places(name string) []*wire.Span {
+	places, offset := make([]*wire.Span, len(d.spans)), int64(len(d.info))
+	for i, span := range d.spans {
+		if places[i] = (&wire.Span{Start: span.Start, Ref: span.Ref}); !inExtent(span) {
+			places[i].Ref = &wire.Ref{Object: name, Offset: offset, Length: span.Ref.Length, Crc: span.Ref.Crc}
+			offset += span.Ref.Length
+		}
+	}
+	return places
 }
 
 // storeIndex returns nil if any entries are missing or damaged. Whoever needs the index then makes it from the file.

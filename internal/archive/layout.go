@@ -1,7 +1,7 @@
 package archive
 
 // A sealed file takes in extents where they lie. Such a file is no one object. Its layout lists the spans
-// of all its records, with their checksums: some in extents, and the others in the object that has its warcinfo record.
+// of all its records, with their checksums: some in extents, and the others in objects of its own, of which the first has its warcinfo record.
 
 import (
 	"cmp"
@@ -10,6 +10,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -19,12 +20,24 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// OwnObject names the object with a file's warcinfo record, and the records that were copied. It bears the file's name only if that is all.
+// OwnObject names the object with a file's warcinfo record, and the first records that were copied. It bears the file's name only if that is all.
 func OwnObject(file *wire.SealedFile) string {
 	if file.Layout == nil {
 		return file.Object
 	}
 	return file.Object + ".own.warc.gz"
+}
+
+// ownObject names the objects of a file that has a layout, from zero.
+func ownObject(file *wire.SealedFile, n int) string {
+	if n == 0 {
+		return OwnObject(file)
+	}
+	return fmt.Sprintf("%s.own-%d.warc.gz", file.Object, n)
+}
+
+func isOwnObject(file *wire.SealedFile, name string) bool {
+	return name == OwnObject(file) || strings.HasPrefix(name, file.Object+".own-")
 }
 
 func layoutCopy(file *wire.SealedFile) string { return file.Layout.Spans.Object + ".twin" }
@@ -106,18 +119,14 @@ func placeIn(ctx context.Context, s store.Store, cache *lru.Cache, file *wire.Se
 	return "", 0, cmp.Or(err, errMissingSpans(file.Object, at))
 }
 
-// storeLayout completes the layout of a file that was made of these spans.
-func storeLayout(ctx context.Context, s store.Store, file *wire.SealedFile, from []*wire.Span) error {
-	layout, offset, spans := file.Layout, file.HeaderBytes, make([]*wire.Span, len(from))
+// storeLayout completes the layout of a file whose records lie in these spans, and changes their starts.
+func storeLayout(ctx context.Context, s store.Store, file *wire.SealedFile, spans []*wire.Span) error {
+	layout := file.Layout
 	layout.OldestGeneration = math.MaxInt64
-	for i, span := range from {
-		spans[i] = &wire.Span{Start: span.Start - file.Start, Ref: span.Ref}
-		if inExtent(span) {
+	for _, span := range spans {
+		if span.Start -= file.Start; inExtent(span) {
 			generation := pack.Generation(span.Ref.Object)
 			layout.OldestGeneration, layout.NewestGeneration = min(layout.OldestGeneration, generation), max(layout.NewestGeneration, generation)
-		} else {
-			spans[i].Ref = &wire.Ref{Object: OwnObject(file), Offset: offset, Length: span.Ref.Length, Crc: span.Ref.Crc}
-			offset += span.Ref.Length
 		}
 	}
 	list, err := proto.Marshal(&wire.LogEntry{Spans: pack.Join(spans)})

@@ -212,12 +212,17 @@ func TestAFileThatIsDiscardedLeavesTheStoreAsItWas(t *testing.T) {
 
 func TestFilesThatAreSealedAheadMeetExactlyOrAreOrphans(t *testing.T) {
 	forMixes(t, func(t *testing.T, m *mixed) {
-		ahead := func(files int32, fileBytes int64) *wire.SealedFile {
-			request, err := plainSealer(m).Seal(t.Context(), &wire.Job{Crawl: "c", Head: m.Head, FileBytes: fileBytes, FilesAhead: files})
+		ahead := func(files, fileBytes int64) *wire.SealedFile {
+			job := &wire.Job{Crawl: "c", Head: m.Head, FileBytes: fileBytes, From: files * fileBytes, To: (files + 1) * fileBytes}
+			request, err := plainSealer(m).Seal(t.Context(), job)
 			m.check(err)
 			return request.GetFile()
 		}
-		lost, third, second := ahead(1, 1), ahead(2, 20_000), ahead(1, 20_000)
+		var lost *wire.SealedFile
+		for fileBytes := int64(1); lost == nil; fileBytes *= 2 { // No record begins in the first few.
+			lost = ahead(1, fileBytes)
+		}
+		third, second := ahead(2, 20_000), ahead(1, 20_000)
 		if m.sealNext(20_000); third == nil || second.Start != m.Head.SealedBytes || third.Start != fileEnd(second) {
 			t.Fatalf("the first file ends at %d, and the next are %v and %v", m.Head.SealedBytes, second, third)
 		}

@@ -153,7 +153,7 @@ func eachPiece(file *wire.SealedFile, read PieceReader, add func(Piece)) error {
 		if pack.IsImported(span.Ref.Object) && !pack.IsExtent(span.Ref.Object) { // It is checked whole, as a piece of its imported file.
 			continue
 		}
-		add(Piece{Ref: span.Ref, Shared: span.Ref.Object != OwnObject(file)})
+		add(Piece{Ref: span.Ref, Shared: !isOwnObject(file, span.Ref.Object)})
 	}
 	if file.Index == nil {
 		return nil

@@ -3922,7 +3922,7 @@ type SealedFile struct {
 	Parts         *Ref    `protobuf:"bytes,11,opt,name=parts,proto3" json:"parts,omitempty"`                           // a Volume
 	Level         int32   `protobuf:"varint,12,opt,name=level,proto3" json:"level,omitempty"`                          // one more than that of its highest part
 	ReadWhole     bool    `protobuf:"varint,13,opt,name=read_whole,json=readWhole,proto3" json:"read_whole,omitempty"` // no format before 15, which misread tall tables, has merged any of its rows
-	Layout        *Layout `protobuf:"bytes,20,opt,name=layout,proto3" json:"layout,omitempty"`                         // if some of the run lies in extents. It then has no md5, sha1, crcs or digests
+	Layout        *Layout `protobuf:"bytes,20,opt,name=layout,proto3" json:"layout,omitempty"`                         // if the run lies in extents, or in several objects of its own. It then has no md5, sha1, crcs or digests
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -138,17 +138,19 @@ func (x *WorkReply) GetJob() *Job {
 // Job asks for a crawl's next file to be sealed or, if all is sealed, for its
 // log to be settled. Any number of workers may run the same job.
 type Job struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Crawl         string                 `protobuf:"bytes,1,opt,name=crawl,proto3" json:"crawl,omitempty"`
-	Head          *Head                  `protobuf:"bytes,2,opt,name=head,proto3" json:"head,omitempty"`
-	FileBytes     int64                  `protobuf:"varint,3,opt,name=file_bytes,json=fileBytes,proto3" json:"file_bytes,omitempty"` // end the file at the first record boundary from here on
-	Gap           *Gap                   `protobuf:"bytes,4,opt,name=gap,proto3" json:"gap,omitempty"`                               // if set, seal exactly this instead
-	Epoch         int64                  `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`                          // of the leader that gave out the job
-	Created       int64                  `protobuf:"varint,6,opt,name=created,proto3" json:"created,omitempty"`                      // of the crawl's record, like info
-	Info          []byte                 `protobuf:"bytes,7,opt,name=info,proto3" json:"info,omitempty"`
-	Digests       *Digests               `protobuf:"bytes,8,opt,name=digests,proto3" json:"digests,omitempty"`                           // of the archive up to where the file will begin, if they are known
-	Merge         []*SealedFile          `protobuf:"bytes,9,rep,name=merge,proto3" json:"merge,omitempty"`                               // if set, make a volume of these instead
-	FilesAhead    int32                  `protobuf:"varint,10,opt,name=files_ahead,json=filesAhead,proto3" json:"files_ahead,omitempty"` // pass over so many files, which other jobs are making from the same head
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Crawl     string                 `protobuf:"bytes,1,opt,name=crawl,proto3" json:"crawl,omitempty"`
+	Head      *Head                  `protobuf:"bytes,2,opt,name=head,proto3" json:"head,omitempty"`
+	FileBytes int64                  `protobuf:"varint,3,opt,name=file_bytes,json=fileBytes,proto3" json:"file_bytes,omitempty"` // end the file at the first record boundary from here on
+	Gap       *Gap                   `protobuf:"bytes,4,opt,name=gap,proto3" json:"gap,omitempty"`                               // if set, seal exactly this instead
+	Epoch     int64                  `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`                          // of the leader that gave out the job
+	Created   int64                  `protobuf:"varint,6,opt,name=created,proto3" json:"created,omitempty"`                      // of the crawl's record, like info
+	Info      []byte                 `protobuf:"bytes,7,opt,name=info,proto3" json:"info,omitempty"`
+	Digests   *Digests               `protobuf:"bytes,8,opt,name=digests,proto3" json:"digests,omitempty"` // of the archive up to where the file will begin, if they are known
+	Merge     []*SealedFile          `protobuf:"bytes,9,rep,name=merge,proto3" json:"merge,omitempty"`     // if set, make a volume of these instead
+	// Unless to is zero, seal exactly the records that begin in this stretch of the archive, in as many files as that takes.
+	From          int64 `protobuf:"varint,11,opt,name=from,proto3" json:"from,omitempty"`
+	To            int64 `protobuf:"varint,12,opt,name=to,proto3" json:"to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,9 +248,16 @@ func (x *Job) GetMerge() []*SealedFile {
 	return nil
 }
 
-func (x *Job) GetFilesAhead() int32 {
+func (x *Job) GetFrom() int64 {
 	if x != nil {
-		return x.FilesAhead
+		return x.From
+	}
+	return 0
+}
+
+func (x *Job) GetTo() int64 {
+	if x != nil {
+		return x.To
 	}
 	return 0
 }
@@ -726,7 +735,7 @@ const file_upkeep_proto_rawDesc = "" +
 	"\bcpu_load\x18\x03 \x01(\x01R\acpuLoad\x12\x18\n" +
 	"\afailure\x18\x04 \x01(\tR\afailure\"-\n" +
 	"\tWorkReply\x12 \n" +
-	"\x03job\x18\x01 \x01(\v2\x0e.fairshare.JobR\x03job\"\xc1\x02\n" +
+	"\x03job\x18\x01 \x01(\v2\x0e.fairshare.JobR\x03job\"\xca\x02\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12#\n" +
 	"\x04head\x18\x02 \x01(\v2\x0f.fairshare.HeadR\x04head\x12\x1d\n" +
@@ -737,10 +746,10 @@ const file_upkeep_proto_rawDesc = "" +
 	"\acreated\x18\x06 \x01(\x03R\acreated\x12\x12\n" +
 	"\x04info\x18\a \x01(\fR\x04info\x12,\n" +
 	"\adigests\x18\b \x01(\v2\x12.fairshare.DigestsR\adigests\x12+\n" +
-	"\x05merge\x18\t \x03(\v2\x15.fairshare.SealedFileR\x05merge\x12\x1f\n" +
-	"\vfiles_ahead\x18\n" +
-	" \x01(\x05R\n" +
-	"filesAhead\"\xcb\x01\n" +
+	"\x05merge\x18\t \x03(\v2\x15.fairshare.SealedFileR\x05merge\x12\x12\n" +
+	"\x04from\x18\v \x01(\x03R\x04from\x12\x0e\n" +
+	"\x02to\x18\f \x01(\x03R\x02toJ\x04\b\n" +
+	"\x10\v\"\xcb\x01\n" +
 	"\vSealRequest\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12)\n" +
 	"\x04file\x18\x02 \x01(\v2\x15.fairshare.SealedFileR\x04file\x12\x14\n" +

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/archive"
@@ -22,11 +23,14 @@ const (
 	failureRest = time.Second
 	sealTimeout = time.Minute // without a read, and the time for its bytes
 	// A file that is ready before its turn is offered again after ever longer pauses. Then it is left to be deleted as an orphan.
-	earlyPause, earlyPatience = 10 * time.Millisecond, 5 * time.Second
+	// The patience outlasts a job before it that fails, and is done again.
+	earlyPause, earlyPatience = 10 * time.Millisecond, time.Minute
 )
 
+var errEarly = errors.New("the files before this one were not sealed in time")
+
 // A sealer does the leader's jobs, one at a time. A job is for any crawl, held here or not: it
-// makes a WARC file of the next part of its archive, merges files into a volume, or settles its log.
+// makes WARC files of a part of its archive, merges files into a volume, or settles its log.
 type sealer struct {
 	id      int32
 	session *session.Session
@@ -80,20 +84,35 @@ func (s *sealer) do(job *wire.Job) (err error) {
 	return s.session.Settle(request)
 }
 
+// seal offers what it has stored even if a later file has failed.
 func (s *sealer) seal(ctx context.Context, sealer archive.Sealer, job *wire.Job) error {
 	began := time.Now()
-	request, err := sealer.Seal(ctx, job)
-	if err != nil || request == nil {
-		return err
-	}
-	// Unless they have failed, the files before this one take about as long as it did.
+	requests, failure := sealer.SealAll(ctx, job)
+	// Unless they have failed, the files before these take about as long as they did.
 	patience := time.Now().Add(earlyPatience + time.Since(began))
-	reply, err := s.session.Seal(request)
-	for pause := earlyPause; err == nil && reply.Early && time.Now().Before(patience) && wait.Sleep(ctx, pause); pause += earlyPause / 4 {
-		reply, err = s.session.Seal(request)
+	for _, request := range requests {
+		if err := s.offer(request, patience); err != nil {
+			return errors.Join(failure, err)
+		}
 	}
-	if err != nil || !reply.Useless {
-		return err
+	return failure
+}
+
+// offer has the ledger take a file when its turn comes, or deletes it if the ledger never will.
+func (s *sealer) offer(request *wire.SealRequest, patience time.Time) error {
+	for pause := earlyPause; ; pause += earlyPause / 4 {
+		reply, err := s.session.Seal(request)
+		switch {
+		case err != nil:
+			return err
+		case reply.Useless:
+			ctx, cancel := context.WithTimeout(s.session.Context(), sealTimeout)
+			defer cancel()
+			return s.archive.Discard(ctx, request.File)
+		case !reply.Early:
+			return nil
+		case time.Now().After(patience) || !wait.Sleep(s.session.Context(), pause):
+			return errEarly
+		}
 	}
-	return sealer.Discard(ctx, request.File)
 }

@@ -48,6 +48,7 @@ func (o *Observer) ledgerMetrics(emit emitter) {
 	emit(gauge, "ledger_keys", "The keys in the ledger.", float64(stats.Keys), nil)
 	emit(gauge, "witness_lag_seconds", "For how long the ledger's copy in the store has been stuck.", stats.BackupLag.Seconds(), nil)
 	emit(gauge, "unsealed_bytes", "Committed records that are not yet in WARC files.", float64(stats.Unsealed), nil)
+	emit(gauge, "unsealed_spans", "The runs in which those records lie. A crawl that has 50,000 waits.", float64(stats.UnsealedSpans), nil)
 	emit(counter, "leases_expired_total", "Leases that this coordinator expired.", float64(stats.Expired), nil)
 	emit(counter, "commits_rejected_total", "Commits that this coordinator rejected.", float64(stats.Rejected), nil)
 	emit(counter, "crawls_refused_total", "Crawls that this coordinator refused.", float64(stats.Refused), nil)

@@ -153,13 +153,15 @@ func (w *world) runJobs(runner int32) {
 // runJob leaves useless files where they are, as a worker that crashes would.
 func (w *world) runJob(sealer archive.Sealer, job *wire.Job) error {
 	if archive.BytesToSeal(job) > 0 {
-		request, err := sealer.Seal(w.ctx, job)
-		for tries := 0; err == nil && request != nil && tries < 10; tries++ {
-			var reply *wire.SealReply
-			if reply, err = w.ledger.Seal(w.ctx, request); !reply.Early {
-				break
+		requests, err := sealer.SealAll(w.ctx, job)
+		for _, request := range requests {
+			for tries := 0; err == nil && tries < 10; tries++ {
+				var reply *wire.SealReply
+				if reply, err = w.ledger.Seal(w.ctx, request); !reply.Early {
+					break
+				}
+				time.Sleep(100 * time.Millisecond)
 			}
-			time.Sleep(100 * time.Millisecond)
 		}
 		return err
 	}

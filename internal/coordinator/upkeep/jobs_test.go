@@ -40,8 +40,7 @@ func TestFilesShrinkWhileSealingKeepsFailingAndGrowBack(t *testing.T) {
 	c := &backlog{Root: ledger.Root{State: crawl.Finished, Record: &wire.CrawlRecord{}, Head: &wire.Head{Position: &wire.Position{ArchiveBytes: 1 << 40}}}}
 	run := func(jobs int, failure string) (fileBytes int64) {
 		for range jobs {
-			j.due = []*backlog{c}
-			fileBytes = j.startLocked(runner{}).FileBytes
+			fileBytes = j.startLocked(runner{}, c).FileBytes
 			j.endLocked(runner{}, failure)
 		}
 		return fileBytes
@@ -67,31 +66,33 @@ func TestABarredWorkerLosesItsJobAndGetsNoOther(t *testing.T) {
 	})
 }
 
-func TestACrawlThatIsFilesBehindGetsHalfOfTheIdleRunnersAfterTheOthers(t *testing.T) {
+func TestACrawlThatIsFilesBehindGetsHalfOfTheRunnersAfterTheOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		policy := DefaultPolicy()
 		j := newJobs(Config{Policy: policy, Term: &ledger.Term{}, Log: slog.New(slog.DiscardHandler)})
+		sealed := int64(1)
 		root := func(id string, files int64, digests *wire.Digests) ledger.Root {
-			head := &wire.Head{Holder: "w", SealedBytes: 1, Position: &wire.Position{ArchiveBytes: 1 + files*policy.SealBytes}}
-			return ledger.Root{Crawl: id, State: crawl.Running, Record: &wire.CrawlRecord{}, Head: head, Files: []*wire.SealedFile{{Length: 1, Digests: digests}}}
+			head := &wire.Head{Holder: "w", SealedBytes: sealed, Position: &wire.Position{ArchiveBytes: sealed + files*policy.SealBytes, Spans: 1000}}
+			return ledger.Root{Crawl: id, State: crawl.Running, Record: &wire.CrawlRecord{}, Head: head, Files: []*wire.SealedFile{{Length: sealed, Digests: digests}}}
 		}
-		roots := []ledger.Root{root("giant", 100, nil), root("two", 2, nil), root("digested", 100, &wire.Digests{})}
-		// round has the runners end their jobs, one of the giant's with a failure, and returns how far ahead their next jobs are.
+		// round has the runners end their jobs, the giant's with a failure, and returns how far ahead their next jobs are.
 		round := func(failure string) string {
+			sealed += 100 * policy.SealBytes
+			roots := []ledger.Root{root("giant", 100, nil), root("two", 2, nil), root("digested", 100, &wire.Digests{})}
 			var mu sync.Mutex
 			var runners sync.WaitGroup
-			ahead := map[string][]int32{}
+			ahead := map[string][]int64{}
 			for n := range int32(13) {
 				request := &wire.WorkRequest{Lease: "w", Runner: n, CpuLoad: float64(n)}
-				if j.mu.Lock(); j.running[runner{"w", n}] == j.crawls[task{crawl: "giant"}] {
-					request.Failure, failure = failure, ""
+				if j.mu.Lock(); j.running[runner{"w", n}] != nil && j.running[runner{"w", n}].backlog.Crawl == "giant" && failure != "" {
+					request.Failure = failure
 				}
 				j.mu.Unlock()
 				runners.Go(func() {
 					if job := j.take(t.Context(), request); job != nil {
 						mu.Lock()
 						defer mu.Unlock()
-						ahead[job.Crawl] = append(ahead[job.Crawl], job.FilesAhead)
+						ahead[job.Crawl] = append(ahead[job.Crawl], max(job.From-sealed, 0)/policy.SealBytes)
 						slices.Sort(ahead[job.Crawl])
 					}
 				})
@@ -101,7 +102,7 @@ func TestACrawlThatIsFilesBehindGetsHalfOfTheIdleRunnersAfterTheOthers(t *testin
 			runners.Wait()
 			return fmt.Sprint(ahead)
 		}
-		const all, single = "map[digested:[0] giant:[0 1 2 3 4] two:[0 1]]", "map[digested:[0] giant:[0] two:[0 1]]"
+		const all, single = "map[digested:[0] giant:[0 1 2 3 4 5] two:[0 1]]", "map[digested:[0] giant:[0] two:[0 1]]"
 		if got := []string{round(""), round("stalled"), round("")}; !slices.Equal(got, []string{all, single, all}) {
 			t.Errorf("at first, after a failure and after a success, the jobs are %q", got)
 		}

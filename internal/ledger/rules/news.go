@@ -99,7 +99,8 @@ type Totals struct {
 	Paused                     map[string]int // by reason
 	Workers, Slots, MaxRunning int
 	Keys                       int
-	Unsealed                   int64         // bytes of all archives
+	Unsealed                   int64 // bytes of all archives
+	UnsealedSpans              int64
 	BackupLag                  time.Duration // for how long changes have waited without the backup making progress
 	Orphans                    int           // partitions that wait for a new holder
 	Fixity                     FixityTotals

@@ -23,10 +23,11 @@ type Storage struct {
 	generations *wire.Generations
 	trail       *trail // nil unless this coordinator collects garbage
 
-	retiredBytes map[string]*wire.RetiredBytes // by tenant
-	stored       map[string]int64              // by tenant: those, and the archives of its crawls in the ledger
-	allStored    int64
-	unsealed     int64 // of allStored
+	retiredBytes  map[string]*wire.RetiredBytes // by tenant
+	stored        map[string]int64              // by tenant: those, and the archives of its crawls in the ledger
+	allStored     int64
+	unsealed      int64 // of allStored
+	unsealedSpans int64
 
 	// What it needs.
 	backup      *Backup
@@ -158,6 +159,13 @@ func (s *Storage) EndRecount(t *Tx, r *Recount, sums map[string]int64) {
 // SealedBytes is all that tenants are charged for, except the records that are yet to be sealed.
 func (s *Storage) SealedBytes() int64 { return s.allStored - s.unsealed }
 
+func unsealedSpans(head *wire.Head) int64 {
+	if unsealedBytes(head) == 0 {
+		return 0
+	}
+	return head.Position.Spans - head.SealedSpans
+}
+
 func unsealedBytes(head *wire.Head) int64 {
 	if len(head.GetPosition().GetLog()) == 0 {
 		return 0
@@ -260,6 +268,7 @@ func (s *Storage) setFile(key string, file *wire.SealedFile) {
 // countUnsealed follows a change of a crawl's head.
 func (s *Storage) countUnsealed(old, head *wire.Head) {
 	s.unsealed += unsealedBytes(head) - unsealedBytes(old)
+	s.unsealedSpans += unsealedSpans(head) - unsealedSpans(old)
 }
 
 func fileKey(crawl string, start int64) string {
