@@ -77,6 +77,7 @@ type session struct {
 	sequence int64       // of the latest request
 	sent     []sentOrder // in the reply to it
 	heardAt  instant     // when it came
+	reach    reach
 	parked   []*claim
 	unheard  bool // it has yet to report all its claims to this gate
 	silent   bool // it let an offer lapse, and has not called since
@@ -245,6 +246,7 @@ func (g *Gate) hearRequest(s *session, req *wire.GateRequest) {
 		s.noteDelivered()
 	}
 	s.sequence, s.sent, s.heardAt = req.Sequence, nil, g.now
+	s.reach.hear(g.now)
 	g.unpark(s)
 	for _, section := range req.Tables {
 		g.hear(s, section)
@@ -270,6 +272,7 @@ func (g *Gate) giveOrders(s *session, reply *wire.GateReply) {
 		}
 	}
 	reply.More = reply.More || s.outbox.size > 0
+	s.reach.askedAt = 0
 }
 
 // Tick runs the timers that are due. It returns when to call it again, or the zero time.
@@ -330,6 +333,7 @@ func (g *Gate) post(c *claim) {
 		u = bulk
 	}
 	s.outbox.post(c, &c.posted, u)
+	s.reach.ask(g.now)
 	if !s.notified {
 		s.notified = true
 		g.toNotify = append(g.toNotify, s)

@@ -90,6 +90,7 @@ type worker struct {
 	leader *leader
 	held   []*holding
 
+	up, down         time.Duration // by which its calls, and what the gate sends it, take longer than the others'
 	calling, pending bool
 	cutUntil         time.Duration // from every leader
 	dead             bool
@@ -201,7 +202,7 @@ func (s *sim) call(w *worker) {
 			s.call(w)
 		}
 	}
-	s.after(cmp.Or(s.patience, callTimeout), func() { finish(nil) })
+	s.after(cmp.Or(s.patience, callTimeout)+2*(w.up+w.down), func() { finish(nil) })
 	transit := s.transit()
 	if s.chance(s.loss) {
 		transit = s.between(0, 3*callTimeout)
@@ -226,10 +227,10 @@ func (s *sim) call(w *worker) {
 			if s.patience > 0 && s.chance(0.2) {
 				back = s.between(0, s.patience)
 			}
-			s.after(back, func() { finish(reply) })
+			s.after(back+w.down, func() { finish(reply) })
 		}
 	}
-	s.after(transit, handle)
+	s.after(transit+w.up, handle)
 }
 
 func (s *sim) tickGate(l *leader) {
@@ -249,7 +250,7 @@ func (s *sim) tickGate(l *leader) {
 
 func (s *sim) ring(l *leader, w *worker) {
 	if w.leader == l && s.connected(l, w) {
-		s.after(s.transit(), func() { s.call(w) })
+		s.after(s.transit()+w.down, func() { s.call(w) })
 	}
 }
 

@@ -31,6 +31,7 @@ type rotation struct {
 	waitersAt instant // when reviewWaiters is next due
 	level     float64 // the connections that a unit of weight is due
 	divideAt  instant
+	notice    time.Duration // the longest that its latest users have needed, fading with each offer
 	rates
 }
 
@@ -52,7 +53,7 @@ func (h *host) appendWaiting(claims []*claim) []*claim {
 // rotate gives out the tickets that are due, and returns when to look again.
 func (g *Gate) rotate(h *host) instant {
 	if h.rotation == nil {
-		h.rotation, h.room.rotation = &h.room.rotation, rotation{limits: g.limits(h)}
+		h.rotation, h.room.rotation = &h.room.rotation, rotation{limits: g.limits(h), notice: notice}
 	}
 	r := h.rotation
 	if r.contended && !g.contended(h) {
@@ -83,9 +84,6 @@ func (g *Gate) rotate(h *host) instant {
 	return next
 }
 
-// offerPatience allows for the agent's call that is under way, and for its next. To withdraw offers because the gate is slow would slow it further.
-func (g *Gate) offerPatience() time.Duration { return leastPatience + 2*g.Lag }
-
 // review ends an exclusive grant, and deals with an agent that stays silent.
 func (g *Gate) review(c *claim) {
 	s := c.table.session
@@ -93,7 +91,7 @@ func (g *Gate) review(c *claim) {
 		c.granted = false
 		g.recall(c)
 	}
-	if len(c.offers) > 0 && c.offers[0].begin+g.offerPatience() <= g.now {
+	if len(c.offers) > 0 && g.lapsesAt(c) <= g.now {
 		s.silent = true
 		c.withdraw()
 		g.reindex(c)
@@ -149,7 +147,7 @@ func (g *Gate) nextReview(c *claim) instant {
 		}
 	}
 	if len(c.offers) > 0 {
-		next = min(next, c.offers[0].begin+g.offerPatience())
+		next = min(next, g.lapsesAt(c))
 	}
 	return next
 }
@@ -161,14 +159,14 @@ func (g *Gate) offerTickets(h *host) instant {
 	for {
 		g.reviewPages(h)
 		ready := max(g.firstReady(h), g.now)
-		if ready > g.now+notice && h.first(func(t *team[claim]) bool { return !t.isAtMost(g.now) }) != nil { // It has its largest part.
-			return min(before(ready, notice), g.widenHost(h))
-		} else if ready > g.now+notice {
-			return before(ready, notice)
+		if ready > g.now+r.notice && h.first(func(t *team[claim]) bool { return !t.isAtMost(g.now) }) != nil { // It has its largest part.
+			return min(before(ready, r.notice), g.widenHost(h))
+		} else if ready > g.now+r.notice {
+			return before(ready, r.notice)
 		}
 		begin := max(g.nextConnection(h, r.limits), ready)
-		if begin > g.now+notice {
-			return min(before(begin, notice), g.widenHost(h))
+		if begin > g.now+r.notice {
+			return min(before(begin, r.notice), g.widenHost(h))
 		}
 		c, begin, jumps := g.choose(h, begin)
 		switch {
@@ -177,8 +175,8 @@ func (g *Gate) offerTickets(h *host) instant {
 		case !c.wantsEmbeds && h.pageAt > begin: // It was queued before the latest page.
 			g.enqueue(c)
 			continue
-		case begin > g.now+notice:
-			return begin - notice
+		case begin > g.now+c.notice():
+			return begin - c.notice()
 		case c.table.session.silent:
 			if g.park(c); g.limits(h) != r.limits {
 				return g.now
@@ -193,6 +191,7 @@ func (g *Gate) offerTickets(h *host) instant {
 			c.jumped = false
 		}
 		c.want--
+		r.notice = max(c.notice(), r.notice-r.notice/16)
 		c.offers = append(c.offers, g.ticketFor(c, begin))
 		g.reindex(c)
 		g.post(c)
