@@ -29,7 +29,8 @@ type site struct {
 	latency             time.Duration
 	crawlDelay          time.Duration
 	retryAfter          time.Duration
-	large               int // a page, or -1
+	large               int  // a page, or -1
+	closes              bool // it asks for each connection to be closed after one answer
 	outages             []siteOutage
 	atLastPage          *siteOutage // it begins when that page is first asked for
 	embeds              bool        // its leaves are embeds, and few of them are busy
@@ -149,6 +150,9 @@ func (r *request) response() []byte {
 		_, _ = rand.NewChaCha8([32]byte{}).Read(noise) // it never fails
 		body.Write(noise)
 	}
+	if s.closes {
+		header += "Connection: close\r\n"
+	}
 	length := body.Len()
 	if r.head {
 		body.Reset()
@@ -159,8 +163,9 @@ func (r *request) response() []byte {
 
 // web serves the sites over pipes, and logs every request.
 type web struct {
-	c     *cluster
-	sites []*site
+	c         *cluster
+	sites     []*site
+	handshake time.Duration // that each connection takes to open
 	// refusing, unless nil, is told when a Retry-After is about to be sent.
 	refusing func(to *process, r *request)
 
@@ -195,6 +200,7 @@ func (w *web) dial(ctx context.Context, from *process, address string) (net.Conn
 	if strings.HasPrefix(address, "dead.") || from.dead() || route != open {
 		return nil, errors.New("connection refused")
 	}
+	time.Sleep(w.handshake)
 	client, server := net.Pipe()
 	w.c.tasks.Go(func() {
 		pprof.SetGoroutineLabels(context.Background()) // it is no goroutine of the crawl that dialled

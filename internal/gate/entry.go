@@ -41,6 +41,7 @@ type entry struct {
 	address      string        // of the host, once it is known and unless it is exempt
 	firstByte    time.Duration // of the latest answer, until it is reported
 	lookedUpAt   instant
+	announced    instant // its next turn; zero if none has been
 	lapsesAt     instant // unless zero, its grant is provisional
 	overloadedAt instant
 	pace         *pace     // nil unless the host has refused or forbidden the crawl's requests
@@ -181,6 +182,7 @@ func (e *entry) enqueue(at instant) {
 	}
 	earliest := q.next()
 	q.put(&e.place, key)
+	e.announce(at, key)
 	if key < earliest {
 		t.wake()
 	}

@@ -32,6 +32,7 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 	p.hosts.inheritLongRest(clock(), a.Head.GetPosition().GetLastRequest())
 	p.table.SetOwner(p.owner)
 	p.table.AllowScouts()
+	p.table.Announce(cfg.ExpectTurn)
 	if table := p.table; cfg.LookUp != nil && p.token == 1 {
 		table.Start(func(host string) {
 			cfg.LookUp(host, func(address string) { table.LookedUp(clock(), host, address) })

@@ -377,10 +377,16 @@ func BenchmarkFetch(b *testing.B) {
 
 func TestASlowHandshakeShortensNoRest(t *testing.T) {
 	const server, way, handshake = 300 * time.Millisecond, 10 * time.Millisecond, 80 * time.Millisecond
-	if took := serverTime(server+way, handshake, false); took < server {
+	client := newClient(t, Config{})
+	if took := serverTime(server+way, client.leastRoundTrip(&conn{}, handshake)); took < server {
 		t.Errorf("a first request counts as %v of the server's %v", took, server)
 	}
-	if took := serverTime(server+way, way, true); took < server || took >= server+way {
+	if took := serverTime(server+way, client.leastRoundTrip(&conn{reused: true}, way)); took < server || took >= server+way {
 		t.Errorf("a later one counts as %v", took)
+	}
+	for _, reused := range []bool{false, true} {
+		if took := serverTime(server+way, client.leastRoundTrip(&conn{reused: reused}, handshake)); took < server || took >= server+way {
+			t.Errorf("on a later connection that has measured only a slow handshake, a request counts as %v", took)
+		}
 	}
 }

@@ -28,11 +28,13 @@ type conn struct {
 	line    line
 	ip      netip.Addr
 	proxied bool
-	reused  bool
+	reused  bool // it has had an answer
+	idled   bool // it has waited for a request, so the site may have closed it
 	near    bool // its round trip is too short to matter
 	stray   bool // the site has sent more than was asked for
 	twice   bool // and that may have been a response
 
+	opening time.Duration // that its dial and its handshake took
 	slowest time.Duration // of its responses' first bytes
 
 	// With TLS:
@@ -74,6 +76,13 @@ func (c *conn) roundTrip() (d time.Duration) {
 func (c *conn) close() {
 	c.discardOnClose(false)
 	c.socket.Close()
+}
+
+// abandon is close for a connection that a request will not use after all.
+func (c *conn) abandon() {
+	if c.close(); c.releaseHeavy != nil {
+		c.releaseHeavy()
+	}
 }
 
 // finish is close after a request. A proxy gets a reset, or a busy worker's ports for it would all be in TIME_WAIT.

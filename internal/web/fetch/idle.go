@@ -62,10 +62,12 @@ func (p *idlePool) distrust(l line) {
 
 // put resets the connections that it does not keep. There may be one for each request, and after an ordinary
 // close each would hold its port for a minute, which all crawls need for that address.
-func (p *idlePool) put(c *conn) {
-	for _, surplus := range p.add(c) {
-		surplus.socket.Close() // see discardOnClose
+func (p *idlePool) put(c *conn) (isKept bool) {
+	surplus := p.add(c)
+	for _, other := range surplus {
+		other.socket.Close() // see discardOnClose
 	}
+	return !slices.Contains(surplus, c)
 }
 
 // add returns the connections that are not to be kept.
@@ -75,7 +77,8 @@ func (p *idlePool) add(c *conn) (surplus []*conn) {
 	if until, _ := p.distrusted.Get(c.line).(time.Time); p.closed || time.Now().Before(until) {
 		return []*conn{c}
 	}
-	c.reused, c.bytes, c.expiry, c.place = true, c.memory(), time.Now().Add(idleTimeout), p.byAge.PushBack(c)
+	c.reused, c.idled = true, true
+	c.bytes, c.expiry, c.place = c.memory(), time.Now().Add(idleTimeout), p.byAge.PushBack(c)
 	p.byLine[c.line] = append(p.byLine[c.line], c)
 	p.bytes += c.bytes
 	p.owned[c.line.owner] += c.bytes

@@ -34,7 +34,7 @@ func (w *dialWatch) watch(ctx context.Context) (end func()) {
 
 // watchKept does the same for a connection that needs no dial. A site that is only slow has acknowledged the request.
 func watchKept(conn *conn, stuck func()) (end func() bool) {
-	if stuck == nil || !conn.reused {
+	if stuck == nil || !conn.idled {
 		return func() bool { return false }
 	}
 	return time.AfterFunc(2*StuckAfter, func() {

@@ -67,16 +67,18 @@ func (d *Doubt) settle(stands bool) {
 // A Series is some requests of one goroutine, whose responses are checked together.
 type Series struct {
 	ctx      context.Context
-	idle     *idlePool
+	client   *Client
 	patience time.Duration // doubtTime
 
 	conn  *conn // that has responses in doubt, between two requests
 	doubt *Doubt
+
+	redial *Redial // for its latest request's connection, unless that request failed
 }
 
 // NewSeries returns one that the caller must Settle. Once ctx has ended, no check is waited for, and its responses do not stand.
 func (c *Client) NewSeries(ctx context.Context) *Series {
-	return &Series{ctx: ctx, idle: c.idle, patience: doubtTime}
+	return &Series{ctx: ctx, client: c, patience: doubtTime}
 }
 
 // add puts a response in doubt, and keeps its connection.
@@ -120,24 +122,38 @@ func (s *Series) Settle() {
 		return
 	}
 	s.conn, s.doubt = nil, nil
+	hungUp := make(chan struct{})
+	s.leaveRedial(hungUp)
+	s.client.useUp(s.ctx, conn, func(stands bool) {
+		close(hungUp)
+		doubt.settle(stands)
+	})
+}
+
+// useUp ends the sending on a connection, and calls then once the site has hung up. It does not wait for that.
+func (c *Client) useUp(ctx context.Context, conn *conn, then func(stands bool)) {
 	conn.endSending()
 	go func() {
-		stop := context.AfterFunc(s.ctx, conn.abort)
+		stop := context.AfterFunc(ctx, conn.abort)
 		answers, err := conn.answersOnceMore()
 		if answers || isTimeout(err) {
-			s.idle.distrust(conn.line)
+			c.idle.distrust(conn.line)
 		}
 		stands := stop() && !answers
 		conn.finish()
-		doubt.settle(stands)
+		then(stands)
 	}()
 }
 
 // mayOweAnswer reports whether x may be another request's, and its own would then be the next thing to read.
 // HTTP/2 names each response's request, and a simulated connection cannot be half closed.
 func (c *conn) mayOweAnswer(x *Exchange) bool {
-	_, isTCP := c.socket.(*net.TCPConn)
-	return isTCP && c.reused && !x.byHTTP2 && !x.headOnly && !x.endedByClose && x.Truncated == ""
+	return c.isTCP() && c.reused && !x.byHTTP2 && !x.headOnly && !x.endedByClose && x.Truncated == ""
+}
+
+func (c *conn) isTCP() bool {
+	_, is := c.socket.(*net.TCPConn)
+	return is
 }
 
 // endSending uses TLS's own notice if it can. That passes any proxy, and has the site close first, which spares our port.

@@ -121,6 +121,7 @@ type Pipeline struct {
 
 	backlog      backlog
 	verdicts     verdicts
+	redials      redials
 	searching    chan struct{} // holds a token for each slow page that is searched for links
 	uploading    atomic.Int64  // what is charged for large pages on their way to the store
 	unread       atomic.Int64  // and for responses that wait for the CPU
@@ -177,6 +178,7 @@ func (p *Pipeline) Start(ctx context.Context, lent *wire.Visit, terms *partition
 	p.mu.Lock()
 	p.visits[lent.Id] = v
 	p.mu.Unlock()
+	p.forgetRedial(v)
 	p.swapSlot(v, lent.Tasks[0]) // before Start returns, so that VisitsWanted counts it
 	go p.run(v)
 }

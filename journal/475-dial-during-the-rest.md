@@ -1,0 +1,42 @@
+# 475. Dial during the rest
+
+## The problem
+A polite crawl can never make up for lost time, since its next rest counts from its last answer. Each request must lose one round trip: half on the way there, and half on the way back.
+A new connection loses one more for TCP, and one for TLS. Since the check for surplus answers, every second to fifth request by HTTP/1.1 had a new one ([4509](bugs/4509-polite-crawls-dial-after-their-rest.md)).
+
+## The options
+| | |
+|---|---|
+| drop the check | 54 ms lost for a request, and a site's late answer is saved as another page |
+| carry the doubt over to the next visit | not built: a page's links would wait for several rests |
+| dial as soon as the site has hung up | not built. The connection would idle for a whole rest, in which servers time it out and one with a single thread serves nobody else. A crawl of a million hosts would dial each once more after its last page |
+| hand out turns early | not built: a turn chooses its URLs, and the last page's embeds are not known yet |
+| **dial just in time** | chosen |
+
+A visit knows when its own next request is due. Between visits, the crawl's table announces its next turn at the host (`gate/announce.go`). It does so only while URLs wait there, and the crawl takes its turns as they come. So a crawl that lacks slots dials nothing in vain.
+The dial begins three times as long before the request as the last dial took. It first waits for the site to hang up on the old connection, so the site never counts two. A request that comes sooner takes the dial over.
+
+## The numbers
+The round trip is 50 ms, and the machine was shared. The figure is the time that each request lost, as the site saw it.
+
+| | 059d430 | ecf4331f | now |
+|---|---|---|---|
+| TLS, a delay of 500 ms | 52 ms | 83 ms | 52 ms |
+| no TLS, delays of 300 and 600 ms | | 63 ms | 52 ms |
+| the same, at a site that closes each connection after its answer | | 102 ms | 52 ms |
+| the same, at sites that close a connection which has no request within 30 to 200 ms | | 63 ms | 62 to 67 ms |
+
+The last row's sites closed in order, by a reset, with 408 and with 400. None of 36 crawls lost a page, got a warning or asked for a page twice, and no site had two connections at once.
+
+## What failed
+- We first treated a spare that the site had closed like a kept connection that has failed, after which the line keeps none. The last row then lost 100 to 105 ms, with four times the connections. Now the line only gets no spares, for ten minutes.
+- An answer that the site sent before the request arrived was at first trusted on a spare, as it is on a new connection. But it may be the site's farewell.
+
+## A new connection also lengthened the rest
+A short rest is three times the server's time, which is the request's time less a round trip. A connection's first request had nothing taken off, since one handshake may be far off ([715](bugs/715-short-rests.md)). So each new connection cost three more round trips before the next embed.
+The worker now remembers the shortest round trip of all of a crawl's connections to an origin. Only the very first request has nothing taken off. That is also safer: a connection whose few samples all met a queue or a pause used to shorten its rests by three times that delay.
+
+## What is left
+- A borrower dials ahead only within a visit, since it is not told of the next.
+- At a shared host a ticket comes 50 ms before it is due, so only that much of a handshake is hidden.
+- A `POST`, a second try and a crawl without `keep_alive` dial for themselves, since a site must not be able to drop their requests.
