@@ -18,10 +18,9 @@ groups:
   # A third of these are at addresses with over 8 hosts, as in real-target.
   - &steady {name: steady, count: 200, until: 20s, background: true, delay_ms: 500..1500, weight: 1..20,
              site: &real {third_parties: 1, tls: 1, latency_ms: 50..800, kb: 3, images: 6, server: 2..1000}}
-  # These come while the shares are judged, to an address where others are at work.
-  - {<<: *steady, name: settled, count: 20, site: {<<: *real, latency_ms: 300..500, server: 1001}}
-  - {<<: *steady, name: cached, count: 20, at: 50s, until: 70s, site: {<<: *real, latency_ms: 300..500, cached_front: 1, server: 1001}}
   - {<<: *steady, name: platform, count: 40, site: {<<: *real, latency_ms: 200..800, server: 1}}
+  # These come as the warm-up ends. Their sites' first answers are far quicker than the rest.
+  - {<<: *steady, name: cached, count: 30, at: 60s, until: 65s, site: {<<: *real, latency_ms: 300..500, cached_front: 1, server: 1001}}
   - &small {name: small, per_minute: 60, at: 40s, delay_ms: 100..500, weight: 1..10, site: &short {<<: *real, pages: zipf 5..30}}
   - {<<: *small, name: slow-name, per_minute: 6, site: {<<: *short, name_ms: 500..3000}}
   - {name: popular, per_minute: 40, at: 40s, sites: 20, delay_ms: 100, weight: 1..10, site: {pages: 3..10, tls: 1, kb: 3, latency_ms: 20..100}}
