@@ -121,6 +121,7 @@ func (s *sieve) admitSeeds(j *job) error {
 		batch  backlog
 		at     lists
 		limits budget
+		url    []byte
 	)
 	s.locked(func() { at, limits = s.lists, s.budget })
 	for list, before := at.unread(), at.next; list != nil; list = at.unread() {
@@ -133,6 +134,12 @@ func (s *sieve) admitSeeds(j *job) error {
 		at.next += int64(len(urls))
 		i := 0
 		for seed := range crawl.EachSeedEntry(urls, first) {
+			if i++; i%blockLinks == 1 {
+				j.pace()
+			}
+			if url = append(url[:0], seed.URL...); s.hasher.isOfNoConcern(s.cfg.Part, url) {
+				continue
+			}
 			seed.Depth = s.cfg.Retry.DepthOf(seed.Seed)
 			if list.First > 0 {
 				seed.Details = seed.Details.With(crawl.AddedAt, strconv.FormatInt(list.First, 10))
@@ -144,10 +151,6 @@ func (s *sieve) admitSeeds(j *job) error {
 			if widensScope {
 				s.addScopeKey(&batch, seed.URL, limits)
 			}
-			if i%blockLinks == 0 {
-				j.pace()
-			}
-			i++
 		}
 		scratch := batch.memoryBytes + int64(batch.links)*probeBytes
 		s.locked(func() { s.scratchBytes = scratch })

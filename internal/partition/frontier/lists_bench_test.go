@@ -23,7 +23,7 @@ func storeOfList(b *testing.B) *storetest.Store {
 	text, lines := io.Pipe()
 	go func() {
 		for n := range *listSeeds {
-			fmt.Fprintf(lines, "https://www.site-%d.example/\n", n)
+			fmt.Fprintf(lines, "https://www.site-%d-of-the-national-registry.example/\n", n)
 		}
 		lines.Close()
 	}()
@@ -35,7 +35,9 @@ func storeOfList(b *testing.B) *storetest.Store {
 
 func readList(b *testing.B, pool *testPool, objects *storetest.Store) *holder {
 	h := newHolder(b, pool, objects)
-	h.cfg.Scope, _ = crawl.NewScope(crawl.DefaultSpec().Scope, nil)
+	rules := crawl.DefaultSpec().Scope
+	rules.Kind = crawl.ScopeDomain
+	h.cfg.Scope, _ = crawl.NewScope(rules, nil)
 	h.cfg.Lists = []*wire.SeedListRef{{Id: "list", Seeds: *listSeeds}}
 	if *listParts > 0 {
 		h.cfg.Part = &Part{End: wire.AllBuckets / *listParts}

@@ -7,6 +7,7 @@ package frontier
 // that has its domain, wherever it was found, and no part needs to know where the seeds of another have moved.
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -66,6 +67,21 @@ func (h *hasher) bucketOfKey(seedKey string) int {
 // isOwn reports whether a URL is of this frontier. It costs nothing in a crawl that is not divided.
 func (h *hasher) isOwn(part *Part, url string) bool {
 	return part == nil || part.has(h.bucketOf([]byte(url)))
+}
+
+// isOfNoConcern reports whether neither a seed nor its key in any scope can be of this frontier. Each part reads
+// all seeds, and nearly all of them are other parts', so this takes far less time than to make the key.
+func (h *hasher) isOfNoConcern(part *Part, seed []byte) bool {
+	if part == nil || !h.bucketed || part.has(h.bucketOf(seed)) {
+		return false
+	}
+	// A key has the seed's host, or that without its www.
+	if bare, ok := bytes.CutPrefix(h.originHost, []byte("www.")); ok {
+		if suffixes.HasDomainsUnder(bare) || part.has(int(h.inBucket(0, bare)>>(64-bucketBits))) {
+			return false
+		}
+	}
+	return !suffixes.HasDomainsUnder(h.originHost)
 }
 
 // An outbox holds the parcels of the next commit. A parcel's data is a series of entries, as a block's is.

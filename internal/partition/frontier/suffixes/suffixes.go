@@ -73,7 +73,10 @@ func Domain(host []byte) []byte {
 
 // isAddress goes by the last label, as browsers do.
 func isAddress(host []byte) bool {
-	rest := bytes.TrimRight(host, "0123456789")
+	rest := host
+	for len(rest) > 0 && rest[len(rest)-1]-'0' < 10 {
+		rest = rest[:len(rest)-1]
+	}
 	return len(rest) == 0 || rest[len(rest)-1] == '.' || rest[0] == '['
 }
 
