@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"slices"
 	"strings"
+	"sync"
 	"unicode"
 
 	"golang.org/x/net/html"
@@ -36,13 +37,39 @@ const (
 // SpeaksOfPrivacy reports whether a text, a name or a URL has one of the PrivacyWords.
 func SpeaksOfPrivacy(text string) bool {
 	text = strings.ToLower(text)
-	for word := range strings.FieldsSeq(PrivacyWords) {
-		if strings.Contains(text, word) {
+	words := privacyWords()
+	for ; len(text) >= 4; text = text[1:] {
+		if words.mayBegin[slotOf(text)] && words.begins(text) {
 			return true
 		}
 	}
 	return false
 }
+
+// A wordList finds its words in one pass over a text. Every seed's page is searched, and in a national crawl most pages are seeds.
+type wordList struct {
+	all      []string
+	mayBegin [1 << slotBits]bool // by slotOf
+}
+
+const slotBits = 14
+
+func (l *wordList) begins(text string) bool {
+	return slices.ContainsFunc(l.all, func(word string) bool { return strings.HasPrefix(text, word) })
+}
+
+// slotOf hashes the first four bytes. No word is shorter.
+func slotOf(text string) uint32 {
+	return (uint32(text[0]) | uint32(text[1])<<8 | uint32(text[2])<<16 | uint32(text[3])<<24) * 2654435761 >> (32 - slotBits)
+}
+
+var privacyWords = sync.OnceValue(func() *wordList {
+	words := &wordList{all: strings.Fields(PrivacyWords)}
+	for _, word := range words.all {
+		words.mayBegin[slotOf(word)] = true
+	}
+	return words
+})
 
 func assents(label string) bool {
 	if label = strings.ToLower(strings.TrimSpace(label)); len(label) > maxLabelBytes {

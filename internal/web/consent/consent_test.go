@@ -32,3 +32,16 @@ func FuzzIsNotice(f *testing.F) {
 	}
 	f.Fuzz(func(_ *testing.T, page []byte) { IsNotice(page) })
 }
+
+func TestEachWordOfPrivacyIsFoundAnywhereAndInAnyCase(t *testing.T) {
+	for word := range strings.FieldsSeq(PrivacyWords) {
+		for _, text := range []string{word, strings.ToUpper(word), "a" + word, word + "a", "<p>\xff" + word + "</p>"} {
+			if !SpeaksOfPrivacy(text) {
+				t.Errorf("it was not found in %q", text)
+			}
+		}
+		if SpeaksOfPrivacy(word[:4] + " " + word[4:]) {
+			t.Errorf("the beginning of %q was enough", word)
+		}
+	}
+}

@@ -1,9 +1,6 @@
 package links
 
-import (
-	"bytes"
-	"regexp"
-)
+import "bytes"
 
 // A TextReader is given a document's text in order, as it is written: neither its encoding nor its
 // character references are undone. The bytes are valid only during the call.
@@ -48,8 +45,6 @@ func (s *htmlScanner) readDrawing(t *tag, at int) {
 
 // labelReach is how far behind its href a link's label is sought. An icon may lie between them.
 const labelReach = 1 << 10
-
-var iconName = regexp.MustCompile(`(?i)\s(?:title|aria-label|alt)=("[^"]+|'[^']+|[^\s"'>]+)`)
 
 // IsPreview reports whether the embed that Find is yielding is one with which other sites show a link to the page.
 func (f *Finder) IsPreview() bool { return f.preview }
@@ -98,8 +93,41 @@ func (f *Finder) texts(yield func([]byte) bool) {
 func (f *Finder) nameOfIcon() []byte {
 	start := max(0, int(f.anchor.start)-labelReach)
 	start += max(0, bytes.LastIndexByte(f.scanner.text[start:f.anchor.start], '<'))
-	if at := iconName.FindSubmatchIndex(f.scanner.text[start:f.inside()]); at != nil {
-		return bytes.TrimLeft(f.attribute(span{int32(start + at[2]), int32(start + at[3])}), `"'`)
+	if from, to := findIconName(f.scanner.text[start:f.inside()]); to > 0 {
+		return bytes.TrimLeft(f.attribute(span{int32(start + from), int32(start + to)}), `"'`)
 	}
 	return nil
+}
+
+// findIconName returns where the value of the first title, aria-label or alt lies, with its opening quote. Both are zero if none has one.
+func findIconName(markup []byte) (from, to int) {
+	for {
+		equals := bytes.IndexByte(markup[from:], '=')
+		if equals < 0 {
+			return 0, 0
+		}
+		from += equals + 1
+		if !endsInIconAttribute(markup[:from-1]) || from == len(markup) {
+			continue
+		}
+		begin, ends := from, "\t\n\f\r \"'>"
+		if quote := markup[from]; quote == '"' || quote == '\'' {
+			begin, ends = from+1, string(quote)
+		}
+		if to = len(markup); bytes.ContainsAny(markup[begin:], ends) {
+			to = begin + bytes.IndexAny(markup[begin:], ends)
+		}
+		if to > begin {
+			return from, to
+		}
+	}
+}
+
+func endsInIconAttribute(markup []byte) bool {
+	for _, name := range [...]string{"title", "aria-label", "alt"} {
+		if at := len(markup) - len(name); at > 0 && isSpace(markup[at-1]) && hasPrefixFold(markup[at:], name) {
+			return true
+		}
+	}
+	return false
 }
