@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -65,7 +66,8 @@ type Dispatcher struct {
 	served   map[string]int64   // by tenant: the serial of its last job
 	serial   int64
 	running  map[runner]*task
-	idle     []*waiter
+	idle     map[runner]*waiter // Each of thousands calls every few seconds, so no call may search them.
+	arrivals int64
 }
 
 // A runner is one of the goroutines with which a worker does jobs.
@@ -77,8 +79,9 @@ type runner struct {
 // A waiter is a runner whose call for a job is open.
 type waiter struct {
 	runner
-	load float64
-	job  chan *wire.SearchJob
+	arrival int64
+	load    float64
+	job     chan *wire.SearchJob
 }
 
 // New returns a Dispatcher, whose Plan and Collect must be called again and again.
@@ -86,6 +89,7 @@ func New(cfg Config) *Dispatcher {
 	return &Dispatcher{
 		cfg: cfg, index: archive.NewIndex(cfg.Store, cacheBytes), garbage: newGarbage(cfg),
 		agendas: map[string]*agenda{}, planners: map[string]bool{}, served: map[string]int64{}, running: map[runner]*task{},
+		idle: map[runner]*waiter{},
 	}
 }
 
@@ -129,12 +133,13 @@ func (d *Dispatcher) Work(ctx context.Context, request *wire.SearchWorkRequest) 
 	case request.Made != nil:
 		d.garbage.suspect(request.Made)
 	}
-	d.idle = slices.DeleteFunc(d.idle, func(other *waiter) bool { return other.runner == w.runner })
+	delete(d.idle, w.runner)
 	if request.Leaving {
 		d.mu.Unlock()
 		return nil, nil
 	}
-	d.idle = append(d.idle, w)
+	d.arrivals++
+	d.idle[w.runner], w.arrival = w, d.arrivals
 	d.dispatchLocked()
 	d.mu.Unlock()
 
@@ -147,7 +152,9 @@ func (d *Dispatcher) Work(ctx context.Context, request *wire.SearchWorkRequest) 
 	// A job that arrives too late ends with the runner's next call.
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.idle = slices.DeleteFunc(d.idle, func(other *waiter) bool { return other == w })
+	if d.idle[w.runner] == w {
+		delete(d.idle, w.runner)
+	}
 	return nil, nil
 }
 
@@ -192,7 +199,7 @@ func (d *Dispatcher) releaseLostLocked(leases []*wire.LeaseRecord) {
 	for _, record := range leases {
 		barred[record.Lease.Id] = record.Barred
 	}
-	d.idle = slices.DeleteFunc(d.idle, func(w *waiter) bool { isBarred, lives := barred[w.lease]; return isBarred || !lives })
+	maps.DeleteFunc(d.idle, func(r runner, _ *waiter) bool { isBarred, lives := barred[r.lease]; return isBarred || !lives })
 	for r, t := range d.running {
 		if isBarred, lives := barred[r.lease]; isBarred || !lives {
 			delete(d.running, r)
@@ -221,12 +228,17 @@ func (d *Dispatcher) dispatchLocked() {
 		jobs[t.Tenant]++
 		onWorker[share{r.lease, t.Tenant}]++
 	}
-	slices.SortStableFunc(d.idle, func(a, b *waiter) int { return cmp.Or(cmp.Compare(a.load, b.load), cmp.Compare(b.number, a.number)) })
+	if d.nextLocked(ready, jobs, true, func(string) bool { return true }) == nil {
+		return
+	}
+	byLoad := func(a, b *waiter) int {
+		return cmp.Or(cmp.Compare(a.load, b.load), cmp.Compare(b.number, a.number), cmp.Compare(a.arrival, b.arrival))
+	}
 	hasNone := map[bool]bool{} // by whether a runner takes long jobs
-	d.idle = slices.DeleteFunc(d.idle, func(w *waiter) bool {
+	for _, w := range slices.SortedFunc(maps.Values(d.idle), byLoad) {
 		takesLong := w.number == 0
 		if hasNone[takesLong] {
-			return false
+			continue
 		}
 		isLimited := false
 		t := d.nextLocked(ready, jobs, takesLong, func(tenant string) bool {
@@ -235,7 +247,7 @@ func (d *Dispatcher) dispatchLocked() {
 			return hasRoom
 		})
 		if hasNone[takesLong] = t == nil && !isLimited; t == nil {
-			return false
+			continue
 		}
 		t.agenda.start(t)
 		d.serial++
@@ -243,8 +255,8 @@ func (d *Dispatcher) dispatchLocked() {
 		jobs[t.Tenant]++
 		onWorker[share{w.lease, t.Tenant}]++
 		w.job <- t.SearchJob
-		return true
-	})
+		delete(d.idle, w.runner)
+	}
 }
 
 // nextLocked returns the task whose turn it is, given how many jobs each tenant has running.

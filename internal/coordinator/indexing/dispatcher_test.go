@@ -1,6 +1,8 @@
 package indexing
 
 import (
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/ledger"
@@ -19,10 +21,11 @@ func TestOneTenantsSlowJobsLeaveARunnerOfEachWorkerToOthers(t *testing.T) {
 	}
 	for _, lease := range []string{"w0", "w1"} {
 		for number := range int32(3) {
-			d.idle = append(d.idle, &waiter{runner: runner{lease, number}, job: make(chan *wire.SearchJob, 1)})
+			d.idle[runner{lease, number}] = &waiter{runner: runner{lease, number}, job: make(chan *wire.SearchJob, 1)}
 		}
 	}
-	if offer("vandal", 9); len(d.running) != 4 || len(d.idle) != 2 || d.idle[0].lease == d.idle[1].lease {
+	offer("vandal", 9)
+	if idle := slices.Collect(maps.Keys(d.idle)); len(d.running) != 4 || len(idle) != 2 || idle[0].lease == idle[1].lease {
 		t.Fatalf("%d jobs run, and %d runners are idle", len(d.running), len(d.idle))
 	}
 	if offer("library", 2); len(d.agendas["library"].taken) != 2 {
