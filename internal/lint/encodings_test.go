@@ -17,7 +17,7 @@ import (
 )
 
 // decidedEncodings is like decided, for the encodings that are written by hand.
-const decidedEncodings = "format 15, ad0aeef42246518d"
+const decidedEncodings = "format 15, ed430b182d117cdf"
 
 // encodes matches code that reads or writes a frontier's bytes, or computes its keys.
 var encodes = regexp.MustCompile(`\*decoder\b|\bdecoder\{|\*hasher\)|\bbinary\.|\bs2\.|\bappend(Int|Bool|Bytes|Text|Entry|Key|Record|Block)\(`)
