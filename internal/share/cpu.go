@@ -5,7 +5,7 @@ package share
 // Slots do not bound the CPU that a cluster asks for. If that is more than there is, the kernel starves the busiest
 // processes first, which are the holders of giants. Their loans lapse, and making those requests again takes more CPU
 // still. So work is held back before it begins. The holders starve for work that their neighbours begin, so all the
-// workers that share cores offer less together. See journal/78-cpu-as-slots.md.
+// workers that share cores offer less together. See journal/78-cpu-as-slots.md and journal/481-polite-crawls-on-full-cores.md.
 
 import (
 	"math"
@@ -17,8 +17,16 @@ const (
 	// which cost a loan or a lease, are many times the mean. It grows as the offer falls, since fewer slots may not shorten it.
 	bearableWait = 0.025
 
-	// Waits on cores that are idle for ampleIdle of the time are bursts, which fewer slots would not shorten, up to burstWait.
-	ampleIdle, burstWait = 0.08, 0.075
+	// Waits on cores that are idle for ampleIdle of the time are pauses, such as the host of a virtual machine causes.
+	// Fewer slots would not shorten those. The work that a pause has held up fills the cores for less than shortSeconds.
+	ampleIdle, shortSeconds = 0.08, 4.0
+
+	// Workers have taken on too much if over bearableBehind of their small crawls are behind: see [Slicer.Behind].
+	// A worker that keeps its own core busy does not wait for it, so only this shows that shortage.
+	bearableBehind = 0.1
+
+	// Workers that use less than leastPart of their cores wait for other programs, and would gain nothing by using less still.
+	leastPart = 0.1
 
 	// A worker that waits for loneWait, and loneFactor times as long as its neighbours, for loneSeconds, is short of CPU by itself, as under a quota.
 	loneWait, loneFactor, loneSeconds = 0.15, 6, 4.0
@@ -26,11 +34,21 @@ const (
 	// The offer grows twice as fast after easeSeconds of ample idle time, three times after twice that, and so on.
 	easeSeconds = 3.0
 
+	// On busy cores the offer grows by only probePace in a request's time. A faster rise would be far past what the cores
+	// can bear before that showed, and would be followed by a fall to a quarter.
+	probePace = 0.08
+
 	// A crawl is costly if its responses take costlyFrom times the usual CPU, over about costRequests of them.
 	costlyFrom, costRequests = 4, 50
 
 	// mostWithheld leaves every crawl something.
 	mostWithheld = 1 - 1.0/128
+
+	// However little is offered, a crawl may make a request every longestGap seconds.
+	longestGap = 10.0
+
+	// Crawls of one connection may together have sparedPart of the offer beyond their shares.
+	sparedPart = 0.03
 )
 
 // offerSlots decides how many slots each worker offers.
@@ -46,59 +64,106 @@ func (p *Planner) offerSlots(elapsed float64) {
 		if w.offer = w.slots(); w.usage == nil {
 			continue
 		}
-		if w.ease += elapsed; w.usage.CpuIdle < ampleIdle || w.usage.CpuWaitS > loneWait {
+		if w.ease += elapsed; w.usage.CpuIdle < ampleIdle || w.usage.CpuWaitS > loneWait || w.usage.Behind > 0 {
 			w.ease = 0
 		}
+		if w.full += elapsed; w.usage.CpuIdle >= ampleIdle && w.usage.Behind < bearableBehind {
+			w.full = 0
+		}
 		if w.lone > loneSeconds && (w.withheld > 0 || w.usage.CpuWaitS > loneWait) {
-			withhold([]*worker{w}, w.usage.CpuWaitS*bearableWait/loneWait, w.usage.CpuIdle, step)
+			withhold([]*worker{w}, pressure{wait: w.usage.CpuWaitS * bearableWait / loneWait, idle: w.usage.CpuIdle}, step)
 		} else {
 			sharing[w.usage.Cores] = append(sharing[w.usage.Cores], w)
 		}
 	}
 	for _, workers := range sharing {
-		idle := median(workers, func(w *worker) float64 { return w.usage.CpuIdle })
-		lenders := slices.DeleteFunc(slices.Clone(workers), func(w *worker) bool { return !w.lends() })
-		if len(lenders) < 3 { // One sick worker cannot move the median of three.
-			lenders = workers
-		}
-		wait := median(lenders, func(w *worker) float64 { return w.usage.CpuWaitS })
-		wait = max(wait*(1-idle/ampleIdle), wait-burstWait, 0)
-		withhold(workers, wait, idle, step)
+		shared := pressureOn(workers)
+		withhold(workers, shared, step)
 		for _, w := range workers {
-			if w.lone += elapsed; w.usage.CpuWaitS < max(loneWait, loneFactor*wait) {
+			if w.lone += elapsed; w.usage.CpuWaitS < max(loneWait, loneFactor*shared.wait) {
 				w.lone = 0
 			}
 		}
 	}
 	p.findStarved()
-	p.favor()
+	p.weighCosts()
 }
 
-// favor decides who bears a shortage. A crawl of one connection that would have its demand keeps it, since it would cost
-// more CPU by lasting longer. A costly crawl is served by its CPU and not by its slots, or all others would lose slots for its sake.
-func (p *Planner) favor() {
-	var slots, withheld, weights float64
+// A pressure says how short of CPU some workers are.
+type pressure struct {
+	wait   float64 // seconds, as far as they count
+	idle   float64 // the part of the cores' time
+	behind float64 // the part of their small crawls
+	brief  bool    // the cores have had time to spare until just now
+	part   float64 // of the cores' time, what the workers use; 0 if that is unknown, or does not matter
+}
+
+// pressureOn takes workers that share cores.
+func pressureOn(workers []*worker) (p pressure) {
+	lenders := slices.DeleteFunc(slices.Clone(workers), func(w *worker) bool { return !w.lends() })
+	if len(lenders) < 3 { // One sick worker cannot move the median of three.
+		lenders = workers
+	}
+	p.idle = median(workers, func(w *worker) float64 { return w.usage.CpuIdle })
+	p.wait = median(lenders, func(w *worker) float64 { return w.usage.CpuWaitS }) * max(0, 1-p.idle/ampleIdle)
+	p.behind = median(workers, func(w *worker) float64 { return w.usage.Behind })
+	p.brief = median(workers, func(w *worker) float64 { return w.full }) <= shortSeconds
+	for _, w := range workers {
+		p.part += w.usage.CpuPart
+	}
+	return p
+}
+
+// weighCosts has a costly crawl served by its CPU and not by its slots, or all others would lose slots for its sake.
+func (p *Planner) weighCosts() {
+	var slots, withheld float64
 	var costs []float64
 	for _, w := range p.workers {
 		slots, withheld = slots+w.slots(), withheld+w.withheld*w.slots()
 	}
 	p.withheld = withheld / max(slots, 1)
 	for _, a := range p.accounts {
-		a.favor, weights = 1, weights+a.weight()
 		if p.withheld > 0 && a.want > 1 && a.cost() > 0 {
 			costs = append(costs, a.cost())
 		}
 	}
 	slices.Sort(costs)
 	for _, a := range p.accounts {
-		switch w := a.holder; {
-		case w == nil || w.withheld == 0:
-		case a.want <= min(1, slots*a.weight()/weights):
-			a.favor, w.offer, *w.offered = 1/negligible, w.offer+a.want, *w.offered+a.want
-		case len(costs) > 0 && a.cost() > 0:
+		if a.favor = 1; a.isShortOfCPU() && len(costs) > 0 && a.cost() > 0 {
 			ratio := a.cost() / costs[(len(costs)-1)/2]
 			a.favor = min(1, max(math.Pow(costlyFrom/ratio, 3), 1/ratio)) // It falls to 1/ratio by twice costlyFrom.
 		}
+	}
+}
+
+func (a *account) isShortOfCPU() bool { return a.holder != nil && a.holder.offered != nil }
+
+// spareSmall raises the shares that a shortage has cut most, and the offers with them. A crawl of one connection is spared
+// as far as the others can bear that, since it would cost more CPU by lasting longer. And no crawl is left to stand still.
+// The weights bound both: no crawl gets more than it would be owed if nothing were withheld.
+func (p *Planner) spareSmall() {
+	if p.withheld == 0 {
+		return
+	}
+	upTo := func(a *account, slots float64) float64 {
+		return max(0, min(slots, a.want, a.worth/(1-p.withheld))-a.share)
+	}
+	var short []*account
+	budget, needed := 0.0, negligible
+	for _, a := range p.accounts {
+		if a.isShortOfCPU() {
+			short, budget = append(short, a), budget+sparedPart*a.share
+			if a.want <= 1 {
+				needed += upTo(a, 1)
+			}
+		}
+	}
+	for _, a := range short {
+		raise := upTo(a, a.latency()/longestGap)
+		if a.want <= 1 {
+			raise = max(raise, upTo(a, 1)*min(1, budget/needed))
+		}
+		a.share, *a.holder.offered = a.share+raise, *a.holder.offered+raise
 	}
 }
 
@@ -137,7 +202,7 @@ func (w *worker) lends() bool {
 }
 
 // withhold changes the offer of workers that share cores, by a step of so many requests' time.
-func withhold(workers []*worker, wait, idle, step float64) {
+func withhold(workers []*worker, p pressure, step float64) {
 	var slots, offered, used float64
 	for _, w := range workers {
 		slots, offered = slots+w.slots(), offered+(1-w.withheld)*w.slots()
@@ -145,19 +210,19 @@ func withhold(workers []*worker, wait, idle, step float64) {
 		for _, u := range w.usage.Flows {
 			used += u.Busy
 		}
-		for _, a := range w.held {
-			if a.favor > 1 {
-				used -= a.inUse
-			}
-		}
 	}
-	if excess := wait / bearableWait * math.Cbrt(offered/slots); excess > 1 {
+	excess := max(p.wait/bearableWait*math.Cbrt(offered/slots), math.Cbrt(p.behind/bearableBehind))
+	switch {
+	case p.brief && offered == slots:
+	case excess <= 1:
+		ease := median(workers, func(w *worker) float64 { return w.ease })
+		offered *= math.Exp(min((1-excess)*(probePace+2*p.idle*p.idle)*(1+ease/easeSeconds)*step, 0.25))
+	case p.behind == 0 && 0 < p.part && p.part < leastPart:
+		offered *= math.Exp(min((1-p.part/leastPart)*step, 0.25))
+	default:
 		// Slots that lie idle cost nothing, and those in use take time to come free.
 		next := min(offered*math.Pow(min(excess, 8), -step/2), max(1.1*used, 0.8*offered))
 		offered = max(next, min(offered, 0.7*used))
-	} else {
-		ease := median(workers, func(w *worker) float64 { return w.ease })
-		offered *= math.Exp(min((1-excess)*(0.25+2*idle)*(1+ease/easeSeconds)*step, 0.25))
 	}
 	withheld := min(1-offered/slots, mostWithheld)
 	if !(withheld > negligible) {

@@ -5,7 +5,6 @@ import (
 	"math"
 	"testing"
 
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -129,11 +128,119 @@ func TestWorkersLetGoOfWaitsThatTheyCannotShorten(t *testing.T) {
 	p := NewPlanner()
 	m := newMachine(p, "a", 10, func(float64) (wait, idle float64) { return 0.04, 0 })
 	m.hold(0, wants("giant", 1, 1000))
-	var breach error
-	if runMachines(p, 0, 300, m); m.used() < 0.9*640 {
-		breach = fmt.Errorf("after five minutes %.0f of 640 slots are in use", m.used())
+	for _, usage := range m.reports {
+		usage.CpuPart = 0.005
 	}
-	knownbug.Shows(t, "714", breach)
+	if runMachines(p, 0, 300, m); m.used() < 0.9*640 {
+		t.Errorf("after five minutes %.0f of 640 slots are in use", m.used())
+	}
+}
+
+// The host of a virtual machine takes its CPU for 3 s in every 12, and the work that has piled up then fills its cores.
+func TestPausesOfAMachineWithTimeToSpareAreNoShortage(t *testing.T) {
+	p := NewPlanner()
+	m := newMachine(p, "a", 10, nil)
+	m.hold(0, wants("giant", 1, 1000))
+	for now := 0.0; now < 120; now += reportInterval {
+		m.cpu = func(float64) (wait, idle float64) {
+			if math.Mod(now, 12) < 3 {
+				return 0.3, 0.02
+			}
+			return 0.12, 0.3
+		}
+		if runMachines(p, now, now+reportInterval, m); p.withheld > 0 {
+			t.Fatalf("at %v s, %.2f of the slots are withheld", now, p.withheld)
+		}
+	}
+}
+
+// holdPolite gives the machine crawls of the weights 1 to 20, which each make a request a second.
+func (m *machine) holdPolite(count int) (crawls []*wire.Demand) {
+	for i := range count {
+		d := wants(fmt.Sprint("polite", i), 1+i%20, 0.3)
+		d.LatencyS = 0.3
+		m.hold(i%len(m.reports), d)
+		crawls = append(crawls, d)
+	}
+	return crawls
+}
+
+func TestPoliteCrawlsThatFillTheCoresAreSlowedByWeightAndNoneStandsStill(t *testing.T) {
+	for _, bearable := range []float64{150, 5} {
+		p := NewPlanner()
+		m := newMachine(p, "a", 10, bears(bearable))
+		m.hold(0, wants("giant", 50, 1000))
+		crawls := m.holdPolite(1000)
+		runMachines(p, 0, 90, m)
+		for _, d := range crawls[:20] {
+			owed := min(d.Slots, p.level*float64(d.Weight))
+			if got := booked(p, d.Crawl); got < 0.9*max(owed, d.LatencyS/longestGap) {
+				t.Errorf("where %v slots can be served, the weight %d has %.4f, and is owed %.4f", bearable, d.Weight, got, owed)
+			}
+		}
+		if used := m.used(); used > max(1.2*bearable, 45) {
+			t.Errorf("%.0f slots are in use where %v can be served", used, bearable)
+		}
+	}
+}
+
+func TestPoliteCrawlsOfAShortMachineAreLentToAnother(t *testing.T) {
+	p := NewPlanner()
+	short, well := newMachine(p, "short", 4, bears(20)), newMachine(p, "well", 4, bears(1000))
+	crawls := short.holdPolite(200)
+	runMachines(p, 0, 60, short, well)
+	for _, d := range crawls {
+		if got := booked(p, d.Crawl); got < 0.9*d.Slots {
+			t.Fatalf("%s has %.2f slots, while %.0f lie idle elsewhere", d.Crawl, got, 256-well.used())
+		}
+	}
+}
+
+// A worker that has a core to itself never waits for that.
+func TestWorkersOfferLessWhileTheirSmallCrawlsAreBehind(t *testing.T) {
+	p := NewPlanner()
+	m := newMachine(p, "a", 10, func(float64) (wait, idle float64) { return 0, 0 })
+	m.holdPolite(1000)
+	for now := 0.0; now < 90; now += reportInterval {
+		for _, usage := range m.reports {
+			usage.Behind = min(max(m.used()/150-1, 0), 1)
+		}
+		runMachines(p, now, now+reportInterval, m)
+	}
+	if used := m.used(); used < 140 || used > 180 {
+		t.Errorf("%.0f slots are in use where 150 can be served", used)
+	}
+}
+
+func TestOnlyManySmallCrawlsOfSeveralTenantsShowThatAWorkerIsBehind(t *testing.T) {
+	type group struct {
+		tenant        string
+		count, behind int
+		demand        float64
+	}
+	for name, c := range map[string]struct {
+		groups []group
+		want   float64
+	}{
+		"the only tenant":       {[]group{{"a", 20, 10, 0.3}}, 0.5},
+		"every tenant":          {[]group{{"a", 20, 15, 0.3}, {"b", 10, 5, 1}, {"c", 10, 0, 1}}, 0.25},
+		"one tenant's are dear": {[]group{{"a", 100, 100, 0.3}, {"b", 2, 0, 0.3}}, 0},
+		"giants":                {[]group{{"a", 10, 10, 50}, {"b", 10, 10, 50}}, 0},
+		"a few":                 {[]group{{"a", 3, 3, 1}}, 0},
+	} {
+		s := NewSlicer(64)
+		var demands []*wire.Demand
+		for _, g := range c.groups {
+			for i := range g.count {
+				id := fmt.Sprint(g.tenant, i)
+				s.Open(simTime(0), FlowOptions{Crawl: id, Tenant: g.tenant, IsBehind: func() bool { return i < g.behind }})
+				demands = append(demands, wants(id, 1, g.demand))
+			}
+		}
+		if s.NoteDemands(simTime(0), demands); s.Behind() != c.want {
+			t.Errorf("%s: got %v, want %v", name, s.Behind(), c.want)
+		}
+	}
 }
 
 func TestAMachineThatIsShortOfCPUSlowsNoOther(t *testing.T) {

@@ -94,7 +94,7 @@ func debit(accounts []*account, slotSeconds float64) {
 func (a *account) stalls(now time.Time) bool {
 	w, limit := a.holder, crawl.Bottleneck(a.demand.Limit)
 	return w == nil || now.Sub(w.heard) > silenceTime || w.usage.WebFailingMs > 0 || limit == crawl.ByStore ||
-		a.overstated && a.demand.Slots > a.entitled && limit != crawl.ByCPU && limit != crawl.ByHost
+		a.overstated && a.demand.Slots > a.worth && limit != crawl.ByCPU && limit != crawl.ByHost
 }
 
 // holdSlowCrawlsBack keeps their shares from rising far by what others leave in a lapse. They would keep

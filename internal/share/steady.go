@@ -40,7 +40,7 @@ func (p *Planner) markSteady(now time.Time) {
 // isSteady also asks whether the crawl's holder, its tenant and the cluster still had room for it in the last plan.
 func (p *Planner) isSteady(now time.Time, a *account) bool {
 	w := a.holder
-	return a.steady && w != nil && a.metAt <= p.level && p.withheld == 0 && (a.tenant == nil || !a.tenant.full) &&
+	return a.steady && w != nil && a.metAt <= p.level && w.withheld == 0 && (a.tenant == nil || !a.tenant.full) &&
 		w.asked <= w.slots() && !w.blind && !w.shedding && now.Sub(w.heard) <= silenceTime
 }
 

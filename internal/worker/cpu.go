@@ -34,8 +34,12 @@ func napper(poller *wait.Poller) Nap {
 // Cores are those that a worker may use, and the time that they have spent since the machine started.
 type Cores struct {
 	Name        string // the same for all workers that share them
-	Idle, Total int64  // in any unit
+	Idle, Total time.Duration
+	Own         time.Duration // since the worker started
 }
+
+// statTick is the unit of /proc/stat, which is USER_HZ in proc(5).
+const statTick = time.Second / 100
 
 // readCores returns the zero value on a system without Linux's /proc.
 func readCores() (c Cores) {
@@ -48,7 +52,7 @@ func readCores() (c Cores) {
 	if !ok {
 		return c
 	}
-	c.Name = fmt.Sprintf("%.8s/%x", boot, allowed)
+	c.Name, c.Own = fmt.Sprintf("%.8s/%x", boot, allowed), cpuTime()
 	for line := range strings.Lines(string(stat)) {
 		if !strings.HasPrefix(line, "cpu") {
 			break
@@ -59,8 +63,9 @@ func readCores() (c Cores) {
 		}
 		for i, field := range fields[1:min(len(fields), 9)] { // The further ones are part of these.
 			ticks, _ := strconv.ParseInt(field, 10, 64)
-			if c.Total += ticks; i == 3 || i == 4 { // idle, or waiting for a disk
-				c.Idle += ticks
+			spent := time.Duration(ticks) * statTick
+			if c.Total += spent; i == 3 || i == 4 { // idle, or waiting for a disk
+				c.Idle += spent
 			}
 		}
 	}
@@ -72,6 +77,7 @@ type cpuMeter struct {
 	mu    sync.Mutex
 	wait  time.Duration // the mean of the last few
 	idle  float64       // the part of the cores' time, lately
+	part  float64       // of that time, what the worker used itself
 	cores Cores
 }
 
@@ -95,13 +101,15 @@ func (m *cpuMeter) run(ctx context.Context, nap Nap, read func() Cores) {
 		if read != nil {
 			now = read()
 		}
+		var part float64
 		if now.Name == last.Name && now.Total > last.Total {
+			part = float64(now.Own-last.Own) / float64(now.Total-last.Total)
 			idle = float64(now.Idle-last.Idle) / float64(now.Total-last.Total)
 		} else if now.Name != last.Name {
 			idle = 0
 		}
 		m.mu.Lock()
-		m.idle, m.cores, last = min((m.idle+idle)/2, idle+idleSwing), now, now
+		m.idle, m.part, m.cores, last = min((m.idle+idle)/2, idle+idleSwing), part, now, now
 		m.mu.Unlock()
 	}
 }
@@ -109,5 +117,5 @@ func (m *cpuMeter) run(ctx context.Context, nap Nap, read func() Cores) {
 func (m *cpuMeter) report(usage *wire.Usage) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	usage.CpuWaitS, usage.CpuIdle, usage.Cores = m.wait.Seconds(), m.idle, m.cores.Name
+	usage.CpuWaitS, usage.CpuIdle, usage.CpuPart, usage.Cores = m.wait.Seconds(), m.idle, m.part, m.cores.Name
 }

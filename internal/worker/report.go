@@ -18,8 +18,8 @@ const minReportGap = timing.RenewEvery / 5 // over less, use cannot be measured
 // A worker may soon be late for its short lease if it waits so long for a CPU, on cores that have so little idle time.
 const strainingWait, strainingIdle = 25 * time.Millisecond, 0.2
 
-// It may be late for the long one if it waits so long, on cores that the leader has found short.
-const starvingWait = 2 * strainingWait
+// It may be late for the long one if it waits so long, on cores that are full, or that the leader has found short.
+const starvingWait, starvingIdle = 2 * strainingWait, 0.05
 
 // reports is what the other goroutines of a session share with the one that reports to the leader.
 type reports struct {
@@ -75,10 +75,12 @@ func (w *Worker) keepReporting(s *session.Session, crawls *hold.Crawls, caches *
 		last = now
 		w.health.Report(usage)
 		w.cpu.report(usage)
+		usage.Behind = w.resources.Slots.Behind()
 		if usage.CpuWaitS > strainingWait.Seconds() && usage.CpuIdle < strainingIdle {
 			s.Strain()
 		}
-		if usage.Withheld = w.grants.Load().GetWithheld(); usage.Withheld > 0 && usage.CpuWaitS > starvingWait.Seconds() {
+		usage.Withheld = w.grants.Load().GetWithheld()
+		if usage.CpuWaitS > starvingWait.Seconds() && (usage.CpuIdle < starvingIdle || usage.Withheld > 0) {
 			s.Starve()
 		}
 		reply := s.Report(usage)

@@ -29,10 +29,10 @@ It has the median giant's worst share in 30 s, and the starts' p99.
 | [bear it if other programs take the cores](../experiments/714-bear-others-waits.patch) | 19.4%; 2.6 s | 7.6%; 3.7 s |
 | withhold nothing | | 59.4%; 6.6 s |
 
-None was kept. The first patch makes the test below pass, whose waits are constant. Real ones swing, and do grow with the slots: beside 14, from 0.1 s to 0.35 s. The others buy shares with late starts.
+None was kept. The first patch makes the test below pass, whose waits are constant. Real ones swing, and do grow with the slots: beside 14, from 0.1 s to 0.35 s. The others buy shares with late starts. [481](../481-polite-crawls-on-full-cores.md) has what was built in the end.
 
 **Cost.** A second sort in each plan, of the crawls that may be lent.
 
 **Test.** `TestATenantsManySmallCrawlsDoNotPushAnothersCrawlOffItsHolder` in `internal/share`.
-These are expected to fail: `TestWorkersLetGoOfWaitsThatTheyCannotShorten` there, and `TestEveryCrawlGetsItsShareWhateverTheDelays` and `TestCrawlThatStaysKeepsItsShareWhenPassingTheHostOnIsSlow` in `internal/gate`.
+These are expected to fail: `TestEveryCrawlGetsItsShareWhateverTheDelays` and `TestCrawlThatStaysKeepsItsShareWhenPassingTheHostOnIsSlow` in `internal/gate`.
 None shows 1,000 workers. `TestPoliteCrawlKeepsItsSpeedBesideHeavyTenantsWhoKeepHalfOfTheCPU` in `internal/worker/bulkhead` tests the brake.

@@ -294,7 +294,13 @@ func (p *Pipeline) Meter() *bulkhead.Meter { return p.cpu.Meter }
 
 // hasRoom reports whether the later stages can take another response. If they cannot,
 // resume is called once they can.
-func (p *Pipeline) hasRoom() bool { return !p.backlog.full() && p.HasMemory() }
+func (p *Pipeline) hasRoom() bool { return !p.backlog.holdsBack(p.countVisits) && p.HasMemory() }
+
+func (p *Pipeline) countVisits() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.visits)
+}
 
 func (p *Pipeline) resume() {
 	p.resumed.Fire()

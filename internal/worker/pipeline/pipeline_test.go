@@ -331,6 +331,23 @@ func TestCrawlThatOutrunsTheCPUStopsEarlyAndComesBackWithoutABurst(t *testing.T)
 	})
 }
 
+func TestAPoliteCrawlThatIsBehindWaitsForItsLastResponse(t *testing.T) {
+	withRig(t, ample(t), nil, func(t *testing.T, r *rig) {
+		p := r.crawl("polite", func(*crawl.Spec, *Options) {})
+		process := p.asBacklog(1, func() {})
+		if p.backlog.noteWait(lateAfter); p.VisitsWanted() == 0 {
+			t.Error("it is stopped, although the CPU keeps up")
+		}
+		if p.backlog.noteWait(2 * lateAfter); p.VisitsWanted() > 0 || !p.backlog.isBehind() {
+			t.Error("it fetches on, although its responses wait")
+		}
+		resumed := p.resumed.Next()
+		if process(); !wait.Closed(resumed) || p.VisitsWanted() == 0 || p.Limit() != crawl.ByCPU {
+			t.Errorf("it does not go on after that response, or is limited by %q", p.Limit())
+		}
+	})
+}
+
 func TestPanicReachesOnlyItsOwnCrawl(t *testing.T) {
 	withRig(t, ample(t), html(""), func(t *testing.T, r *rig) {
 		broken, other := r.crawl("broken"), r.crawl("other")

@@ -87,6 +87,12 @@ func (s *Slots) Usage() (usage []*wire.FlowUsage) {
 	return usage
 }
 
+// Behind returns the part of the small crawls whose responses wait long for the CPU.
+func (s *Slots) Behind() (part float64) {
+	s.change(func(time.Time) { part = s.slicer.Behind() })
+	return part
+}
+
 // Reserve finds a place under the ceiling for the request of an import, whose file has been cut short so many times. That has its
 // turn at a host by now, so it does not wait for long, but returns nil. If a crawl needs the slot, cut is called, and must not block.
 func (s *Slots) Reserve(ctx context.Context, tenant string, cuts int, cut func()) (release func()) {
@@ -111,7 +117,8 @@ func (s *Slots) overfull() (overfull bool) {
 }
 
 func (p *Pipeline) openFlow() {
-	s, options := p.shared.Slots, share.FlowOptions{Crawl: string(p.opts.partition()), Tenant: p.opts.Tenant, Weight: p.opts.Weight, Borrowed: p.opts.Borrowed, CPUTime: p.CPUTime, Owner: p}
+	s, options := p.shared.Slots, share.FlowOptions{Crawl: string(p.opts.partition()), Tenant: p.opts.Tenant, Weight: p.opts.Weight, Borrowed: p.opts.Borrowed, Owner: p}
+	options.CPUTime, options.IsBehind = p.CPUTime, p.backlog.isBehind
 	s.change(func(now time.Time) { p.flow = s.slicer.Open(now, options) })
 }
 

@@ -1,0 +1,39 @@
+# 481. Polite crawls on full cores
+
+This changes three rules of [78](78-cpu-as-slots.md): who is spared, what shows a shortage, and what does not.
+
+## The problem
+On cores that polite crawls had filled, [light ones stood still](bugs/4513-light-crawls-stand-still-on-full-cores.md). And at full size the workers' machines were paused by their hosts, which [looked like a shortage](bugs/5340-pauses-are-taken-for-a-shortage.md).
+
+## The design
+- **All crawls share the offer by weight.** Crawls of one connection are spared only with 3% of it. Each crawl may make a request every 10 s, if its weight would cover that without a shortage.
+- **A worker says how many of its small crawls are behind,** which means that a response has waited 250 ms for its turn. The offer falls while over a tenth are. Giants and the worst tenant do not count, since they can fill any core.
+- **A crawl that is behind waits for its last response** before its next request, so the backlog cannot fill the memory.
+- **Cores are short only after 4 s without idle time.** A worker that is starved alone, as under a quota, is found as before.
+- **The offer does not fall while the workers use under a tenth of their cores.**
+- **A worker asks for its long lease by itself,** when it waits on full cores. That cannot wait for the 4 s: loans lapsed in `TestALateLoanAbortsNothingWhileWorkersAreStarved`.
+
+## Runs
+Eight workers shared one core. 500 crawls of the weights 1 to 20 each wanted a page of 100 KB a second, beside two giants. That is about twice the core. A small crawl arrived each second.
+Each row is one run of 70 s on a shared machine. A share is a part of the slots that the site saw in use.
+
+| | requests a second | crawls under 90% | the longest stop | the second slowest start |
+|---|---|---|---|---|
+| ecf4331f | 223 | 296 | 18 s | 2.7 s |
+| this design | 216 | 0 | 13 s, at weights 1 and 2 | 0.2 s |
+
+The steps between were run with a default total weight for each tenant, which the count of shares did not know of.
+
+| each row adds to the last | requests a second | the longest stop | the second slowest start | in the trace |
+|---|---|---|---|---|
+| 59220bbf | 280 | 30 s | 2.3 s | |
+| division by weight, and the 10 s | 291 and 256 | 19 and 20 s | 2.2 and 2.5 s | up to 450 crawls waited for memory, and 120 were being moved |
+| crawls that are behind count, and wait | not kept | | | no wait for memory; the offer swung between 6% and 44% every 10 s |
+| the offer rises and falls more gently | 255 | 14 s | 0.2 s | it settled between 15% and 22% |
+
+With CPU to spare, we paused all workers twice in a row for 0.3 to 0.9 s, which was a fifth of the time. At ecf4331f the giants' limit was `cpu` in 26% of the polls, and now in none.
+The slots in use were the same, 473 and 474, so that pattern had cost none.
+
+## Wrong guesses
+- **That the sparing of small crawls was the whole cause.** Without it the crawls still stopped in waves. The wait for the CPU stayed at 27 ms, which is one round of the kernel among eight processes, however far behind the workers were.
+- **That crawls whose limit is `cpu` would show the shortage.** The brake sets that limit too, on a worker that is half idle.
