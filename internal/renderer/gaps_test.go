@@ -62,6 +62,19 @@ func TestACrawlGetsWhatAReaderCanReach(t *testing.T) {
 		return prose + `<p><button data-n=0>View</button><p><button data-n=1>View</button><script>
 			for (const b of document.querySelectorAll("button")) b.onclick = () => { const url = "/wa" + "nt/" + b.dataset.n; ` + open + ` }</script>`
 	}
+	// Three pages of ten lots, each with a countdown and two buttons. Other buttons come before the list.
+	auction := func(draws string) gap {
+		return gap{60, map[string]string{"/": prose + `<div><button onclick="out.textContent = 'We open at nine'">Show hours</button></div>
+			<table id=rows></table><button id=next>Next</button><p id=out><script>` + load + `let at = 0, left = 9000;
+			const show = () => {
+				rows.innerHTML = Array.from({length: 10}, (_, i) => at + i).map((n) => "<tr><td class=left>Ends in " + left + " s<td>Lot " + n +
+					"<td><button data-n=" + 2 * n + ">Show details</button><td><button data-n=" + (2 * n + 1) + ">Show history</button>").join("");
+				for (const b of rows.querySelectorAll("button")) b.onclick = () => load(b.dataset.n).then((text) => out.textContent = text);
+				next.disabled = at == 20;
+			};
+			next.onclick = () => (at += 10, show()); show();
+			setInterval(() => { left--; ` + draws + ` }, 1000)</script>`}}
+	}
 	lookAlikes := map[string]string{"/": prose}
 	for n := range 12 {
 		lookAlikes["/"] += fmt.Sprintf(`<a href="/news/%d">More</a>`, n)
@@ -90,6 +103,8 @@ func TestACrawlGetsWhatAReaderCanReach(t *testing.T) {
 				next.disabled = at == 6;
 			};
 			next.onclick = () => (at += 3, show()); show()</script>`}},
+		"rows with a countdown":                auction(`for (const cell of rows.querySelectorAll(".left")) cell.textContent = "Ends in " + left + " s"`),
+		"rows that are drawn anew each second": auction(`show()`),
 		"a menu that needs its button": {6, map[string]string{"/": prose + `<div><select id=year><option>0<option>1<option>2<option>3<option>4<option>5</select><button id=go>Show</button></div>
 			<p id=out><script>` + load + `go.onclick = () => load(year.value).then((text) => out.textContent = text)</script>`}},
 		"a pager above and below a list": {5, map[string]string{"/": prose + `<div id=list></div><script>` + load + `let at = 0;

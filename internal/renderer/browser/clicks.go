@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/chromedp/cdproto/cdp"
 	"github.com/chromedp/cdproto/page"
@@ -22,6 +23,9 @@ const (
 	maxReloads  = 6
 	maxControls = 2000 // in a frame at once. All together may be twice as many.
 )
+
+// tickTime is long enough for a countdown to tick.
+const tickTime = 1100 * time.Millisecond
 
 var (
 	//go:embed controls.js
@@ -86,6 +90,11 @@ func (r *reader) begin() {
 	r.locate()
 	r.requests.beginClick(nil) // The first look clicks on nothing.
 	r.take(r.look(), false)
+	hasRows := false
+	if r.evaluate("__fairshare.hasRows()", &hasRows); hasRows { // A second look shows what changes in those without a press.
+		r.run(tickTime)
+		r.take(r.look(), false)
+	}
 }
 
 // startOver loads the page as a new visitor's.

@@ -166,20 +166,41 @@
   };
 
   // Each row of a list may have a button with the same label. The row's own text tells it from those of the list's other pages.
-  // Two such buttons are no list, but a pager above and below one. A row's text may tick, so it is read anew only after a press of another control.
+  // Two such buttons are no list, but a pager above and below one. A row becomes another only by a press of another control.
   const FEW_ROWS = 3;
-  const rowsByName = new Map();
+  const rowsByName = new Map(); // each row has its key, its words and numbers, and the places of those that tick
   let pressedName, isNewPress;
-  const rowTexts = (name, namesakes) => {
-    if (namesakes.length < FEW_ROWS) return [];
-    const known = rowsByName.get(name);
-    if (known?.length >= namesakes.length && (!isNewPress || pressedName === name)) return known;
+  const isNumber = (word) => /^\p{Nd}/u.test(word);
+  const readRows = (namesakes) => {
     const holds = new Map(); // by element: how many of them
     for (const a of namesakes.flatMap((e) => lineage(e, 6))) holds.set(a, (holds.get(a) ?? 0) + 1);
-    const texts = namesakes.map((e) => text(lineage(e, 6).findLast((a) => holds.get(a) === 1) ?? e, 60));
-    // A row that has only grown, as by the details that its button shows, is the same row.
-    return rowsByName.set(name, texts.map((row, i) => (known?.[i] && row.startsWith(known[i]) ? known[i] : row))).get(name);
+    return namesakes.map((e) => {
+      const all = text(lineage(e, 6).findLast((a) => holds.get(a) === 1) ?? e, 200);
+      return { key: all.slice(0, 60), words: (all.match(/\p{Nd}+([:.,]\p{Nd}+)*|[^\p{Nd}\s]+/gu) ?? []).slice(0, 16), ticks: new Set() };
+    });
   };
+  // A row that has only grown, as by the details that its button shows, has no changes.
+  const changesOf = (old, row) => old.words.map((_, at) => at).filter((at) => !old.ticks.has(at) && old.words[at] !== row.words[at]);
+  // A word ticks, as a countdown does, if it changes before the first press. A number also ticks if it changes at the press of a row's button.
+  // In both cases the row must keep a word that its neighbour lacks, or else the list may have been filled anew.
+  const noteTicks = (old, row, neighbour) => {
+    const changes = changesOf(old, row);
+    const mayTick = (at) => pressedName === undefined || (rowsByName.has(pressedName) && isNumber(old.words[at]) && isNumber(row.words[at]));
+    const keepsOwn = old.words.some((word, at) => word === row.words[at] && word !== neighbour.words[at]);
+    if (keepsOwn && changes.every(mayTick)) changes.forEach((at) => old.ticks.add(at));
+  };
+  const rowKeys = (name, namesakes) => {
+    if (namesakes.length < FEW_ROWS) return [];
+    const known = rowsByName.get(name) ?? [];
+    const rows = readRows(namesakes);
+    if (rows.length === known.length) rows.forEach((row, i) => noteTicks(known[i], row, rows.at(i - 1)));
+    if (known.length < rows.length || (isNewPress && pressedName !== name)) {
+      const isSame = (old, row) => old && (row.key.startsWith(old.key) || (old.ticks.size > 0 && changesOf(old, row).length === 0));
+      rowsByName.set(name, rows.map((row, i) => (isSame(known[i], row) ? known[i] : row)));
+    }
+    return rowsByName.get(name).map((row) => row.key);
+  };
+  tools.hasRows = () => rowsByName.size > 0;
   const nameOf = new WeakMap();
 
   const home = window === top ? "" : location.pathname;
@@ -217,7 +238,7 @@
     const titleOf = (e) => (is(e, "[role=combobox],[aria-haspopup]:not(a)") ? "" : address(e) || label(e)); // A menu's button names what was chosen last.
     const named = all.map(([e, kin]) => [e, [home, kin, titleOf(e), script(e), picture(e)?.getAttribute("src")].join(" ").slice(0, 500), kin]);
     const buttons = Map.groupBy(named.filter(([e]) => !address(e) && !menu(e)), ([, name]) => name);
-    const rows = new Map([...buttons].map(([name, group]) => [name, rowTexts(name, group.map(([e]) => e))]));
+    const rows = new Map([...buttons].map(([name, group]) => [name, rowKeys(name, group.map(([e]) => e))]));
     isNewPress = false;
     for (const [e, name, kin] of named) {
       const place = repeats.set(name, (repeats.get(name) ?? 0) + 1).get(name);
