@@ -323,6 +323,8 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 476 | [Turns for far workers](476-turns-for-far-workers.md) |
 | 480 | [A crawl may take what its weight is worth](480-what-a-weight-is-worth.md) |
 | 481 | [Polite crawls on full cores](481-polite-crawls-on-full-cores.md) |
+| 500 | [A few pages are asked for twice, to find teasers](500-asking-twice-for-teasers.md) |
+| 501 | [A polite page is the first on its connection](501-a-page-is-first-on-its-connection.md) |
 
 ## Bugs
 Each bug that was known at format 8 or found since has a file in [bugs](bugs). An earlier one stands at the end of the decision that it changed. "Open" there means open at the time; the [known issues](../docs/known-issues.md) are those of today.

@@ -73,7 +73,9 @@ func (p *jars) Restore(_ time.Time, _ *wire.Position, log []*wire.LogEntry) {
 func (p *jars) Take(c *PendingCommit) {
 	c.cookies = append(p.cookies.Take(c.isCheckpoint()), p.innerCookies.Take(c.isCheckpoint())...)
 }
-func (p *jars) Size() int64              { return int64(p.cookies.Size() + p.innerCookies.Size()) }
+func (p *jars) Size() int64 {
+	return int64(p.cookies.Size() + p.innerCookies.Size() + len(p.sampledHosts)*sampledHostSize + p.queue.newcomersBytes)
+}
 func (p *jars) Idle(frontier.Stats) bool { return true }
 
 func (p *results) Restore(_ time.Time, _ *wire.Position, log []*wire.LogEntry) { p.restoreContent(log) }

@@ -171,9 +171,9 @@ func (h *host) addPage(t *task) {
 	h.pages = slices.Insert(h.pages, at, t)
 }
 
-// goesFirst is true of embeds, of links that expire, and of the requests that a held redirect waits for.
+// goesFirst is true of embeds, of links that expire, and of the requests that a held answer waits for.
 func (t *task) goesFirst() bool {
-	return t.item.IsEmbed() || t.item.Expires() || t.item.Details.Get(crawl.Chain) != ""
+	return t.item.IsEmbed() || t.item.Expires() || t.item.Details.Get(crawl.Chain) != "" || t.newcomers != nil
 }
 
 // filesLast puts a page's links to files behind its other links. A sitemap names each post and then its

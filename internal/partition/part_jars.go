@@ -2,6 +2,7 @@ package partition
 
 import (
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/partition/rendering"
 	"github.com/harborlight/fairshare/internal/web/cookies"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -14,14 +15,16 @@ type jars struct {
 
 	cookies      cookies.Jar
 	innerCookies cookies.Jar
-	openHosts    map[uint64]bool // by digest: see noteIfOpen
+	openHosts    map[uint64]bool         // by digest: see noteIfOpen
+	sampledHosts map[uint64]*sampledHost // likewise: see teasers.go
 }
 
 // jarsNeeds is all that jars may use of the rest of the partition.
 type jarsNeeds struct {
 	*common
-	queue     *queue     // owned by hosts
-	redirects *redirects // owned by chains
+	queue     *queue           // owned by hosts
+	redirects *redirects       // owned by chains
+	renders   *rendering.Queue // owned by intake
 
 	tally interface {
 		warn(code crawl.WarningCode, n int64, exampleURL string) *wire.Warning

@@ -63,6 +63,7 @@ type resultsNeeds struct {
 	}
 	jars interface {
 		askWithInnerCookies(now time.Time, t *task, target string) bool
+		compareVisitors(now time.Time, t *task, result *wire.Result) *wire.Result
 		keepCookies(now time.Time, t *task, result *wire.Result)
 		meetsSessions(e crawl.Entry, given cookies.List) bool
 	}

@@ -38,6 +38,8 @@ type queue struct {
 	lent     int                   // tasks on loans
 	fetching int                   // visits at hosts that were well
 
+	newcomersBytes int // of the answers that tasks hold: see teasers.go
+
 	census
 	expiring     map[string]bool // in a divided crawl, hosts from which URLs have lately been taken that expire
 	hangingBound hangingBound
@@ -119,6 +121,7 @@ func (p *hosts) takeIn(now time.Time, h *host, item frontier.Item) {
 func (p *hosts) drop(t *task) {
 	t.host.tasks--
 	p.queue.tasks--
+	p.queue.releaseNewcomers(t)
 	if t.failures.Failed() || t.unrecorded > 0 {
 		p.history.noteTries(t.item.Key(), &wire.Tries{})
 	}

@@ -29,6 +29,11 @@ func (p *Partition) Deliver(now time.Time, result *wire.Result, records pack.Run
 func (p *results) applyResult(now time.Time, t *task, result *wire.Result) {
 	p.changes.results++
 	t.noteAnswer(now)
+	if result = p.jars.compareVisitors(now, t, result); result == nil {
+		p.hosts.hostChanged(now, t.host)
+		return
+	}
+	p.changes.addRecords(pack.Run{Records: result.Held.GetRecords(), Entries: result.Held.GetEntries()})
 	p.jars.keepCookies(now, t, result)
 	switch result.Outcome {
 	case wire.Outcome_CAPTURED:

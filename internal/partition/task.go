@@ -29,6 +29,9 @@ type task struct {
 
 	firstAnswer *heldRedirect // set while a later answer may show that it is no refusal: see spentlinks.go
 
+	comparison comparison       // see teasers.go
+	newcomers  *newcomersAnswer // set while a known visitor asks for the page
+
 	lookup *lookup // set if it fetches a robots.txt
 }
 

@@ -4,6 +4,7 @@ package partition
 // for by a visitor of its own, who has the seed's other cookies. The page's embeds and scripts get the ids that it was given.
 //
 // If the site turns that visitor away, a new one first walks to the page: see pipeline/ownids.go.
+// A few pages are also asked for by a known visitor, in case newcomers get only a teaser: see teasers.go.
 
 import (
 	"net/http"

@@ -1,14 +1,16 @@
 # 2645. A teaser or a lone notice is saved without a warning
 
-Status: open
-Still wrong: If every page of a site gives out a session id, and the site shows newcomers a teaser or a single notice with the status 200, the crawl saves that and does not warn.
+Status: partly mended
+Still wrong: A teaser is saved in silence if no sample is one, if it has over half of its page's prose, or if scripts show the difference. A lone notice is missed if an earlier page had under twice its prose.
 
 **Found by** an independent check.
 
+**Showed as** 10 of 14 pages saved as their first lines, at a site that gives out a session id with every page.
+
 **Cause.** Each page has a visitor of its own, and nothing in the answer shows that another visitor would get more.
 
-**Fix.** A check by `HEAD` found such pages, but slowed small crawls of sound sites and warned falsely. It was taken out: see [entry 292](../292-teasers-are-not-measured.md).
+**Fix.** A few pages are asked for twice before either answer is committed: see [500](../500-asking-twice-for-teasers.md). An earlier check by `HEAD` was taken out: see [292](../292-teasers-are-not-measured.md).
 
-The crawl's own requests get the same bytes from such a site as from a sound site with short pages. For a while we therefore called this a limit. An independent check reopened it: the limits that [ruling 1](../160-one-visitor-for-each-page.md) accepts are those of its 22 sites, and each of those warns. This kind of site is not among them.
+**Cost.** At a sound site with sessions, up to two pages and an eighth of the rest are asked for again. In large crawls it is far fewer.
 
-**Test.** `TestATeaserOrALoneNoticeWarnsAndTheAdviceGetsThePage` in `internal/coordinator/server` is expected to fail. It also shows that `"cookies": "all"` gets the pages.
+**Test.** `TestATeaserOrALoneNoticeWarnsAndTheAdviceGetsThePage`, `TestThePagesAfterATeaserAreWholeAndKeepTheirLanguage` and `TestASoundSiteWithSessionsGetsFewSecondRequestsAndNoHeadOrWarning` in `lab/e2e`. `lab/bugs/scripts/capture/2645-a_rare_teaser.py` is expected to fail.

@@ -27,3 +27,4 @@ Two other ways lost. Doubting only errors, and responses like the one before, mi
 
 **Since then.** A surplus answer that comes after pages have stood gives a warning, and a retry fetches those pages. `keep_alive: false` prevents the rest ([entry 186](../186-trust-no-proxy-or-connection.md)).
 A site that offers HTTP/2 is now asked by that, and needs no check ([entry 294](../294-keep-connections-by-http2.md)).
+With a delay of 500 ms or more, as by default, a page is the first request on its HTTP/1.1 connection, and so is never in doubt ([entry 501](../501-a-page-is-first-on-its-connection.md), `TestAPolitePageNeverGetsAnothersAnswer`). The two expected failures now stand for embeds, and for faster crawls.

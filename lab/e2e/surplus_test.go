@@ -40,6 +40,38 @@ func TestAfterASecondAnswerNoPageIsSavedWithAnothersContent(t *testing.T) {
 	}
 }
 
+// The site hangs up without the answer that it owes, so it sends the very bytes of a sound site.
+func TestAPolitePageNeverGetsAnothersAnswer(t *testing.T) {
+	long(t)
+	t.Parallel()
+	s := shell{t, program(t), newInternet(t), t.TempDir()}
+	const pages = "/ /news /letters /sport /weather"
+	behind := func(w http.ResponseWriter, r *http.Request) {
+		conn, stream, err := http.NewResponseController(w).Hijack()
+		if err != nil {
+			t.Error(err)
+			return
+		}
+		defer conn.Close()
+		send := func(body string) {
+			fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+		}
+		send("<a href=/news></a><a href=/letters></a><a href=/sport></a><a href=/weather></a>This is " + r.URL.Path)
+		for owed := "Thank you."; ; owed = "This is " + r.URL.Path {
+			if r, err = http.ReadRequest(stream.Reader); err != nil {
+				return
+			}
+			send(owed)
+		}
+	}
+	saved := s.up("--workers", "1").submit(s.web.site("a.test", routes{"/": behind, "*": behind})).finishes("a.test", pages, 0)
+	for _, path := range strings.Fields(pages) {
+		if got := saved["http://a.test"+path].block; !strings.HasSuffix(got, "This is "+path) {
+			t.Errorf("%s is saved as %q", path, got)
+		}
+	}
+}
+
 // Three pages reach the limit, and a visit has 32.
 func TestPagesThatAreHeldForTheirConnectionsEndCountAgainstMaxBytes(t *testing.T) {
 	long(t)

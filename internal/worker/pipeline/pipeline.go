@@ -69,7 +69,7 @@ func (p Page) LinkBytes() (bytes int64) {
 	for _, left := range p.Result.Leftovers {
 		bytes += int64(len(left.Page.Url)) + Page{Result: left.Found}.LinkBytes()
 	}
-	return bytes + int64(len(p.Result.Links)+len(p.Result.TooDeep)+len(p.Result.Names)+len(p.Result.Sketch)+len(p.Result.RobotsRules)+len(p.Result.Redirect.GetRecords())+cookies.List(p.Result.Cookies).Size())
+	return bytes + int64(len(p.Result.Links)+len(p.Result.TooDeep)+len(p.Result.Names)+len(p.Result.Sketch)+len(p.Result.RobotsRules)+len(p.Result.Redirect.GetRecords())+len(p.Result.Held.GetRecords())+cookies.List(p.Result.Cookies).Size())
 }
 
 // Options describe the crawl of one pipeline. None of the functions may block, except FailureCounts.
