@@ -19,7 +19,7 @@ func (p *renderedCrawl) saveBuilt(page *wire.RenderPage, text *wire.BuiltText) {
 	var record bytes.Buffer
 	_, route := crawl.SplitRoute(rendering.Address(page))
 	from := capture.Provenance{Entry: rendering.Document(page), Lease: p.lease, SignedIn: p.terms.SignedIn}
-	added := built.Text{Title: text.Title, Lines: text.Lines, Sources: built.Sources(text.Sources), Links: text.Links, NoLines: text.NoLines}
+	added := built.Text{Title: text.Title, Lines: text.Lines, Sources: built.Sources(text.Sources), Links: text.Links, NoLines: text.NoLines, Lacked: built.Sources(text.Lacked)}
 	entry, _ := capture.Built(&record, from, text.Page, route, added, time.UnixMilli(text.UnixMs).UTC()) // A bytes.Buffer does not fail.
 	p.tally.addOwnRecord(record.Bytes(), entry.Append(nil))
 }

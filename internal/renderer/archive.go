@@ -119,18 +119,18 @@ func (a *crawlArchive) lacking(ctx context.Context, urls []string) (missing []st
 	return missing, nil
 }
 
-// anyWrong reports whether one of the URLs has been tried, and has gone wrong.
-func (a *crawlArchive) anyWrong(ctx context.Context, urls []string) (bool, error) {
+// wrong returns those of the URLs that have been tried, and have gone wrong.
+func (a *crawlArchive) wrong(ctx context.Context, urls []string) (wrong []string, _ error) {
 	for _, url := range urls {
 		switch e, err := a.find(ctx, url); {
 		case errors.Is(err, browser.ErrMissing):
 		case err != nil && !errors.Is(err, browser.ErrRefused):
-			return false, err
+			return nil, err
 		case e.NeedsRetry():
-			return true, nil
+			wrong = append(wrong, url)
 		}
 	}
-	return false, nil
+	return wrong, nil
 }
 
 // A record is a response as it is stored. A crawl has only one for each URL, so it can be cached.

@@ -22,9 +22,10 @@ import (
 // It also notes if that is nothing, since a later list of changes must tell such a page from one that was not run.
 func (j *task) noteBuilt(ctx context.Context, name string, document record, result browser.Result, watched *watchedArchive, session *signin.Session) error {
 	shown, text := result.Text, &wire.BuiltText{Links: j.seedsLinks(), UnixMs: time.Now().UnixMilli()}
-	// A load that lacked something, or that stayed at a wall, may have missed lines. Its silence says nothing.
-	isWhole := result.HasText && !j.Incomplete && j.Missing == 0 && !result.Walled
-	if shown.Lines == "" && text.Links == "" && !isWhole {
+	// A load that was cut short, or that stayed at a wall, may have missed lines. Its silence says nothing.
+	// The silence of one that has lacked something counts only against a load that has lacked the same.
+	hasEnded := result.HasText && !j.wasCut && !result.Walled
+	if shown.Lines == "" && text.Links == "" && !hasEnded {
 		return nil
 	}
 	c, err := j.archive.find(ctx, name)
@@ -39,10 +40,22 @@ func (j *task) noteBuilt(ctx context.Context, name string, document record, resu
 	if lines := built.Beyond(pagetext.Of(source), shown.Lines, built.MaxBytes); lines != "" {
 		text.Title, text.Lines, text.Sources = hide(shown.Title), hide(lines), string(j.sourcesOf(ctx, watched.opened(), slices.Concat(result.Needed, result.Styles), session))
 	}
-	if text.NoLines = isWhole && text.Lines == ""; text.Lines != "" || text.Links != "" || text.NoLines {
+	if hasEnded || text.Lines != "" {
+		text.Lacked = string(j.lackedURLs(session))
+	}
+	if text.NoLines = hasEnded && text.Lines+text.Lacked == ""; text.Lines != "" || text.Links != "" || hasEnded {
 		text.Page, j.Built = c.Offset, text
 	}
 	return nil
+}
+
+// lackedURLs leaves their queries out, which often differ at each load.
+func (j *task) lackedURLs(session *signin.Session) built.Sources {
+	var urls []string
+	for _, name := range j.lacked {
+		urls = append(urls, session.Hide(name[:strings.IndexAny(name+" ", " ?")]))
+	}
+	return built.SourcesOf(urls)
 }
 
 // seedsLinks returns the links in the reply for a seed. A watch that searches this crawl can run the scripts

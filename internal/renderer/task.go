@@ -38,6 +38,10 @@ type task struct {
 
 	givenUp    []string // what an earlier load had waited for, until the holder told it to go on without
 	againBytes int      // of the URLs in Again
+
+	// These are of a load that has finished.
+	lacked []string // the names of what it has needed, and gone without
+	wasCut bool     // it is incomplete for another reason
 }
 
 // runTask renders a page, unless it should wait for more of the archive, or nothing has come of its waiting.
@@ -181,7 +185,7 @@ func (j *task) finish(ctx context.Context, result browser.Result, isLast bool) e
 	if err != nil {
 		return err
 	}
-	spoiled, err := j.archive.anyWrong(ctx, result.Needed)
+	spoiled, err := j.archive.wrong(ctx, result.Needed)
 	if err != nil {
 		return err
 	}
@@ -206,7 +210,8 @@ func (j *task) finish(ctx context.Context, result browser.Result, isLast bool) e
 	j.Loaded, j.SeedCookies = j.digestOfLoads(result.Needed), result.SeedCookies
 	j.Sought, j.Walled = result.Sought, result.Walled && result.Consent == nil
 	j.Withheld = result.Unclicked || slices.ContainsFunc(result.Withheld, func(url string) bool { return j.inScope(url, crawl.HopEmbed) })
-	if j.Incomplete = j.Incomplete || spoiled; isLast && len(missing) > 0 {
+	j.wasCut, j.lacked = j.Incomplete, slices.Concat(spoiled, missing)
+	if j.Incomplete = j.Incomplete || len(spoiled) > 0; isLast && len(missing) > 0 {
 		j.Incomplete, missing = true, nil
 	}
 	j.await(&j.RenderReply, missing)

@@ -198,15 +198,23 @@ func (c *comparer) differing(ctx context.Context, earlier []sighting, isLike fun
 	if string(before.stored.TextHash) == string(after.stored.TextHash) && !tellsMore {
 		return nil, nil
 	}
-	now, err := c.textOf(ctx, after)
+	_, now, err := c.pairedTexts(ctx, before, after)
 	if err != nil {
 		return nil, err
 	}
+	var unknown []*Side                     // those passed over, of which it is not known what their scripts add
 	passed, agreed := map[reading]bool{}, 0 // so many of its first words are known to be no change
 	for sourceIsOpen, builtIsOpen := true, now.hasBuilt; before != nil && len(passed) < mostLookedBack; {
-		then, err := c.textOf(ctx, before)
+		then, _, err := c.pairedTexts(ctx, before, after)
 		if err != nil {
 			return nil, err
+		}
+		if builtIsOpen && then.built != "" { // A capture since then may have been the change that took its lines away.
+			quiet, err := c.firstQuiet(ctx, unknown, before)
+			if err != nil || quiet != nil && now.built != "" {
+				return quiet, err
+			}
+			builtIsOpen = quiet == nil
 		}
 		var isSame bool
 		if err := c.compute(ctx, func() {
@@ -231,7 +239,7 @@ func (c *comparer) differing(ctx context.Context, earlier []sighting, isLike fun
 		if builtIsOpen = builtIsOpen && !then.hasBuilt; !sourceIsOpen && !builtIsOpen {
 			break
 		}
-		passed[before.reading()] = true
+		passed[before.reading()], unknown = true, append(unknown, before)
 		if before, err = c.last(ctx, earlier, after, func(s sighting) bool { return isLike(s) && !s.isGone() && !passed[s.reading()] }); err != nil {
 			return nil, err
 		}

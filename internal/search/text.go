@@ -48,17 +48,13 @@ func (c *comparer) textOf(ctx context.Context, s *Side) (t text, err error) {
 	var body segment.Body
 	var hasBody bool
 	if segment.Kind(s.stored.Kind) == segment.HTML && !s.stored.Unread && (r.within != nil || s.stored.BuiltBytes == nil) { // An unread page has ended a process.
-		size := min(max(s.Length, s.Payload("").Length), segment.RecordLimit(segment.HTML))
-		if err := c.inHand.Acquire(ctx, size); err != nil {
+		var release func()
+		body, hasBody, release, err = c.bodyOf(ctx, s) // Without one, the index's whole text must do.
+		defer release()
+		if err != nil {
 			return t, err
 		}
-		defer c.inHand.Release(size)
-		body, hasBody, err = c.bodies.Of(ctx, &s.Capture)
-		if cost += recordCost; pack.IsDamage(err) || store.ColdObject(err) != "" {
-			hasBody = false // The index's whole text must do.
-		} else if err != nil {
-			return t, err
-		}
+		cost += recordCost
 	}
 	if stop := c.compute(ctx, func() {
 		if hasBody && s.stored.BuiltBytes == nil {
@@ -79,6 +75,18 @@ func (c *comparer) textOf(ctx context.Context, s *Side) (t text, err error) {
 	}
 	s.counts = &t
 	return t, c.pay(ctx, cost)
+}
+
+// bodyOf finds none if the record is damaged or cold. The caller releases it in any case.
+func (c *comparer) bodyOf(ctx context.Context, s *Side) (body segment.Body, exists bool, release func(), err error) {
+	size := min(max(s.Length, s.Payload("").Length), segment.RecordLimit(segment.HTML))
+	if err := c.inHand.Acquire(ctx, size); err != nil {
+		return body, false, func() {}, err
+	}
+	if body, exists, err = c.bodies.Of(ctx, &s.Capture); pack.IsDamage(err) || store.ColdObject(err) != "" {
+		exists, err = false, nil
+	}
+	return body, exists && err == nil, func() { c.inHand.Release(size) }, err
 }
 
 // ruleOf returns the rule for a capture. If a seed has redirected to it, the rule of that one page comes first, since the seed has no text of its own.
@@ -157,11 +165,10 @@ func haveSameWords(a, b string) bool {
 // texts returns what counts of two captures, or else all that the watch leaves of them.
 // What scripts have built does not count if only one of two pages was run.
 func (c *comparer) texts(ctx context.Context, before, after *Side, isAll bool) (_, _ string, err error) {
-	then, err := c.textOf(ctx, before)
+	then, now, err := c.pairedTexts(ctx, before, after)
 	if err != nil {
 		return "", "", err
 	}
-	now, err := c.textOf(ctx, after)
 	if before == nil || before.IsGone || after.IsGone || isAll {
 		then.isCut, now.isCut = false, false
 	} else if then.hasBuilt != now.hasBuilt {

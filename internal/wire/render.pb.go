@@ -322,6 +322,7 @@ type BuiltText struct {
 	Sources       string                 `protobuf:"bytes,5,opt,name=sources,proto3" json:"sources,omitempty"`                   // built.Sources
 	Links         string                 `protobuf:"bytes,7,opt,name=links,proto3" json:"links,omitempty"`                       // as in built.Text
 	NoLines       bool                   `protobuf:"varint,430,opt,name=no_lines,json=noLines,proto3" json:"no_lines,omitempty"` // likewise
+	Lacked        string                 `protobuf:"bytes,500,opt,name=lacked,proto3" json:"lacked,omitempty"`                   // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -403,6 +404,13 @@ func (x *BuiltText) GetNoLines() bool {
 		return x.NoLines
 	}
 	return false
+}
+
+func (x *BuiltText) GetLacked() string {
+	if x != nil {
+		return x.Lacked
+	}
+	return ""
 }
 
 type RenderReply struct {
@@ -673,7 +681,7 @@ const file_render_proto_rawDesc = "" +
 	"\alessons\x18  \x03(\v2!.fairshare.RenderJob.LessonsEntryR\alessons\x1a:\n" +
 	"\fLessonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb6\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcf\x01\n" +
 	"\tBuiltText\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\x03R\x04page\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12\x14\n" +
@@ -681,7 +689,8 @@ const file_render_proto_rawDesc = "" +
 	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x12\x18\n" +
 	"\asources\x18\x05 \x01(\tR\asources\x12\x14\n" +
 	"\x05links\x18\a \x01(\tR\x05links\x12\x1a\n" +
-	"\bno_lines\x18\xae\x03 \x01(\bR\anoLinesJ\x04\b\x06\x10\a\"\xec\b\n" +
+	"\bno_lines\x18\xae\x03 \x01(\bR\anoLines\x12\x17\n" +
+	"\x06lacked\x18\xf4\x03 \x01(\tR\x06lackedJ\x04\b\x06\x10\a\"\xec\b\n" +
 	"\vRenderReply\x12)\n" +
 	"\x04page\x18\x01 \x01(\v2\x15.fairshare.RenderPageR\x04page\x12\x18\n" +
 	"\amissing\x18\x02 \x01(\x05R\amissing\x12\x17\n" +

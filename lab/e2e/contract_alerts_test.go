@@ -9,36 +9,65 @@ import (
 	"testing"
 )
 
+// An edition is what a town's front page is like during one crawl.
+type edition struct {
+	alert      string // that its script fetches. It gets a 403 for "refused"
+	hasScripts bool
+	more       string // markup
+}
+
 func TestAnAlertThatAScriptAddsAndTakesAwayIsTwoChanges(t *testing.T) {
 	t.Parallel()
-	listed := changesOfAnAlert(t, "")
-	same(t, "the changes in "+listed, fmt.Sprint(strings.Count(listed, ",changed,"), strings.Count(listed, ",3,0,"), strings.Count(listed, ",0,3,")), "2 1 1")
-}
-
-func TestAnAlertIsTwoChangesBesideAScriptThatCannotBeHad(t *testing.T) {
-	t.Parallel()
-	var breach error
-	if listed := changesOfAnAlert(t, `<script src="/private/counter.js"></script>`); strings.Count(listed, ",changed,") != 2 {
-		breach = fmt.Errorf("the changes are %s", listed)
+	const boil = "Boil your water"
+	const forbidden, dead = `<script src="/private/counter.js"></script>`, `<script src="http://counter.invalid/c.js"></script>`
+	beside := func(more string) []edition {
+		return []edition{{" ", true, more}, {boil, true, more}, {" ", true, more}, {" ", true, more}}
 	}
-	showsKnownBug(t, "5202", breach)
+	for name, editions := range map[string][]edition{
+		"alone":                      beside(""),
+		"beside a forbidden script":  beside(forbidden),
+		"beside a dead host":         beside(dead),
+		"with no script in between":  {{}, {boil, true, ""}, {}, {" ", true, ""}},
+		"before the site is mended":  {{" ", true, forbidden}, {boil, true, forbidden}, {" ", true, forbidden}, {" ", true, ""}},
+		"with its data refused once": {{" ", true, forbidden}, {boil, true, forbidden}, {"refused", true, forbidden}, {boil, true, forbidden}, {" ", true, forbidden}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if name != "alone" {
+				long(t)
+			}
+			listed := changesOf(t, editions)
+			same(t, "the changes in "+listed, fmt.Sprint(strings.Count(listed, ",changed,"), strings.Count(listed, ",3,0,"), strings.Count(listed, ",0,3,")), "2 1 1")
+		})
+	}
 }
 
-// changesOfAnAlert crawls a page, which ends with some markup, while an alert comes and goes. It returns the changes as CSV.
-func changesOfAnAlert(t *testing.T, more string) string {
+// changesOf crawls each edition, and returns the changes as CSV.
+func changesOf(t *testing.T, editions []edition) string {
 	_, err := exec.LookPath("chromium")
 	need(t, err == nil, "chromium")
 	binary, web := program(t), newInternet(t)
-	var alert atomic.Value
+	var now atomic.Pointer[edition]
 	seed := web.site("town.test", routes{
-		"/":           html(`<h1>The water works</h1><div id="a"></div><script>fetch("/alert").then((r) => r.text()).then((text) => a.textContent = text)</script>` + more),
+		"/": func(w http.ResponseWriter, r *http.Request) {
+			page := `<h1>The water works</h1><div id="a"></div>`
+			if e := now.Load(); e.hasScripts {
+				page += `<script>fetch("/alert").then((r) => r.text()).then((text) => a.textContent = text)</script>` + e.more
+			}
+			html(page)(w, r)
+		},
 		"/robots.txt": respond(200, "User-agent: *\nDisallow: /private/\n"),
-		"/alert":      func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, alert.Load()) },
+		"/alert": func(w http.ResponseWriter, _ *http.Request) {
+			if alert := now.Load().alert; alert == "refused" {
+				w.WriteHeader(http.StatusForbidden)
+			} else {
+				fmt.Fprint(w, alert)
+			}
+		},
 	})
 	u := deploy(t, binary, t.TempDir(), web, "--workers", "1", "--browser", "auto").operator(t)
 	u.call(201, "POST", "/v1/collections", `{"name": "town"}`)
-	for _, text := range []string{" ", "Boil your water", " ", " "} {
-		alert.Store(text)
+	for _, e := range editions {
+		now.Store(&e)
 		u.submit(seed, hasty, `"collection": "town", "render": "all"`).until("finished")
 	}
 	eventually(t, "all is indexed", func() bool {

@@ -26,9 +26,11 @@ type Text struct {
 	Links        string // that a seed's scripts have written, one to a line
 	// NoLines says that the scripts have run to their end, and have added no line. Without it, no lines may as well mean that they were not run.
 	NoLines bool
+	// Lacked has the URLs, without their queries, that the scripts have gone without, if they have run to their end all the same.
+	Lacked Sources
 }
 
-const titleField, lineField, sourceField, linkField, noLinesField = "title", "text", "source", "link", "no-text"
+const titleField, lineField, sourceField, linkField, noLinesField, lackedField = "title", "text", "source", "link", "no-text", "lacked"
 
 // Block returns the block of the text's record.
 func (t Text) Block() []byte {
@@ -43,6 +45,9 @@ func (t Text) Block() []byte {
 	for url := range strings.FieldsSeq(t.Links) {
 		fields.Add(linkField, url)
 	}
+	for url := range t.Lacked.Lines() {
+		fields.Add(lackedField, url)
+	}
 	if t.NoLines {
 		fields.Add(noLinesField, "true")
 	}
@@ -56,7 +61,7 @@ func Parse(record []byte) (t Text, _ error) {
 		return t, err
 	}
 	fields, err := io.ReadAll(block)
-	var lines, sources, links []string
+	var lines, sources, links, lacked []string
 	for field := range strings.SplitSeq(string(fields), "\r\n") {
 		switch name, value, _ := strings.Cut(field, ": "); name {
 		case titleField:
@@ -67,11 +72,14 @@ func Parse(record []byte) (t Text, _ error) {
 			sources = append(sources, value)
 		case linkField:
 			links = append(links, value)
+		case lackedField:
+			lacked = append(lacked, value)
 		case noLinesField:
 			t.NoLines = true
 		}
 	}
 	t.Lines, t.Sources, t.Links = strings.Join(lines, "\n"), SourcesOf(sources), strings.Join(links, "\n")
+	t.Lacked = SourcesOf(lacked)
 	return t, err
 }
 
@@ -99,6 +107,7 @@ func (t *Text) Add(more Text) {
 	t.Title = cmp.Or(t.Title, more.Title)
 	t.Sources, t.Links = t.Sources.With(more.Sources), Join(t.Links, more.Links)
 	t.Lines = Join(t.Lines, Beyond(t.Lines, more.Lines, MaxBytes-len(t.Lines)))
+	t.Lacked = t.Lacked.With(more.Lacked)
 	t.NoLines = (t.NoLines || more.NoLines) && t.Lines == ""
 }
 

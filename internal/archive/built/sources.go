@@ -38,3 +38,8 @@ func (s Sources) With(more Sources) Sources {
 	}
 	return SourcesOf(slices.AppendSeq(slices.Collect(s.Lines()), more.Lines()))
 }
+
+// AreAmong is false if either list is AnySource, since that does not say which URLs it has.
+func (s Sources) AreAmong(others Sources) bool {
+	return others != AnySource && others.With(s) == others
+}

@@ -75,6 +75,11 @@ func (r *Reader) Records(ctx context.Context) *archive.Records {
 	return r.index.Records(ctx, r.archives)
 }
 
+// BuiltTexts returns a reader of what scripts have built on the collection's pages.
+func (r *Reader) BuiltTexts(ctx context.Context) *archive.BuiltTexts {
+	return r.index.BuiltTexts(ctx, r.archives)
+}
+
 // CaptureOf returns an entry of a member's archive as a lookup would.
 func CaptureOf(m *wire.Member, e index.Entry) Capture {
 	return Capture{Entry: e, Key: e.URLKey(), Crawl: m.Crawl, Finished: m.Finished, Secret: m.Secret, Deleted: m.Deleted}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/web/links"
 	"github.com/harborlight/fairshare/internal/web/pdftext"
@@ -89,4 +90,13 @@ func Saved(ctx context.Context, response io.Reader, o Options) (Page, error) {
 func Of(response io.Reader) string {
 	p, _ := Saved(context.Background(), response, Options{}) // Only PDFs can fail.
 	return p.Text
+}
+
+// HasNoScripts is true of an HTTP response that is whole, and that a crawl has no reason to run.
+func HasNoScripts(url string, response io.Reader) bool {
+	saved, err := io.ReadAll(io.LimitReader(response, maxPageBytes))
+	_, header, content := fetch.ParseSaved(saved, maxPageBytes)
+	doc := links.Document{URL: url, ContentType: strings.Join(header.Values("Content-Type"), ","), Body: content, Unrendered: true}
+	summary := new(links.Finder).Find(doc, func([]byte, crawl.Hop) {})
+	return err == nil && max(len(saved), len(content)) < maxPageBytes && summary.Scripts == 0 && !summary.CutShort
 }
