@@ -20,6 +20,7 @@ const maxWordBytes = 16
 type giver struct {
 	name, text span
 	isExact    bool // The text is a script's address, of which each character may matter.
+	isFrame    bool // The text is a frame's address.
 }
 
 func (s *htmlScanner) give(g giver) {
@@ -54,22 +55,45 @@ func kindOf(value []byte) uint16 {
 	return hashWord(value)
 }
 
-// withGiven appends what the page gives its scripts.
-func (s *htmlScanner) withGiven(names crawl.Names) crawl.Names {
+// A surplus has what a page gives beyond the bounds, as a few digests. A page that differs there then differs in one of those.
+type surplus struct {
+	digests [32]uint16 // by the hashes of names
+	has     hashSet
+}
+
+func (s *surplus) add(name, value uint16) {
+	if hash := uint16((uint32(name)<<16 | uint32(value)) * 0x9e3779b1 >> 16); s.has.add(hash) {
+		s.digests[int(name)%len(s.digests)] += hash
+	}
+}
+
+func (s *surplus) appendTo(names crawl.Names) crawl.Names {
+	for i, digest := range s.digests {
+		if digest != 0 {
+			names = names.WithGiven(uint16(i), digest)
+		}
+	}
+	return names
+}
+
+// withGiven appends what the page gives its scripts. What finds no room goes to the surplus.
+func (s *htmlScanner) withGiven(names crawl.Names, rest *surplus) crawl.Names {
 	seen := make([]uint32, 0, maxGiven)
-	note := func(name, value uint16) (hasRoom bool) {
-		if pair := uint32(name)<<16 | uint32(value); !slices.Contains(seen, pair) && len(seen) < maxGiven {
+	note := func(name, value uint16) {
+		if pair := uint32(name)<<16 | uint32(value); len(seen) == maxGiven {
+			rest.add(name, value)
+		} else if !slices.Contains(seen, pair) {
 			names, seen = names.WithGiven(name, value), append(seen, pair)
 		}
-		return len(seen) < maxGiven
 	}
 	room := maxGivenBytes
-	for _, g := range s.givers {
-		switch text := g.text.in(s.text); {
-		case len(seen) == maxGiven:
-			return names
-		case g.isExact:
-			path, _, _ := bytes.Cut(text, []byte("?"))
+	take := func(g giver) {
+		text := g.text.in(s.text)
+		switch path, _, _ := bytes.Cut(text[:min(len(text), crawl.MaxURLBytes)], []byte("?")); {
+		case g.isFrame:
+			host, folder := sectionOf(path)
+			note(hashWord(host), hashWord(folder))
+		case g.isExact, g.name.present() && namesScript(path):
 			note(hashWord(path), shortHash(hashOf(text)))
 		case g.name.present():
 			note(hashWord(g.name.in(s.text)), kindOf(text))
@@ -79,7 +103,46 @@ func (s *htmlScanner) withGiven(names crawl.Names) crawl.Names {
 			literals(text, note)
 		}
 	}
+	for _, all := range s.custom {
+		s.eachAttribute(all, take)
+	}
+	for _, g := range s.givers {
+		take(g)
+	}
+	for _, d := range s.data {
+		if namesScript(d.value.in(s.text)) {
+			take(giver{text: d.value, isExact: true})
+		}
+	}
 	return names
+}
+
+func namesScript(path []byte) bool {
+	return bytes.HasSuffix(path, []byte(".js")) || bytes.HasSuffix(path, []byte(".mjs"))
+}
+
+// eachAttribute takes the span of a closed tag's attributes. It passes over class and id, which are among the page's names.
+func (s *htmlScanner) eachAttribute(all span, take func(giver)) {
+	for at, count := int(all.start), 0; at < int(all.end)-1 && count < maxData; {
+		if s.text[at] == '/' || isSpace(s.text[at]) {
+			at++
+			continue
+		}
+		name, value, next := s.attribute(at)
+		if !equalFold(name, "class") && !equalFold(name, "id") {
+			take(giver{name: span{int32(at), int32(at + len(name))}, text: value})
+		}
+		at, count = next, count+1
+	}
+}
+
+// sectionOf returns the host of a frame's address, if it has one, and its first folder. A chart and a film differ in those.
+func sectionOf(path []byte) (host, folder []byte) {
+	if _, rest, hasHost := bytes.Cut(path, []byte("//")); hasHost {
+		host, path, _ = bytes.Cut(rest, []byte("/"))
+	}
+	folder, _, _ = bytes.Cut(bytes.TrimLeft(path, "./"), []byte("/"))
+	return host, folder
 }
 
 func hashOf(text []byte) (hash uint64) {
@@ -91,15 +154,13 @@ func hashOf(text []byte) (hash uint64) {
 
 // literals reports the kind of each value in a script or in JSON, under the name or key that stands before the value.
 // It does not parse the script. A mistake is the same on each page of a template, and so does no harm.
-// It ends once note has no more room.
-func literals(text []byte, note func(name, value uint16) (hasRoom bool)) {
+func literals(text []byte, note func(name, value uint16)) {
 	var name, place uint16
-	hasRoom := true
 	give := func(value []byte) { // A call's first arguments are told apart, but not all the items of a list.
-		hasRoom = note(name+place, kindOf(value))
+		note(name+place, kindOf(value))
 		place = min(place+1, 3)
 	}
-	for at := 0; at < len(text) && hasRoom; {
+	for at := 0; at < len(text); {
 		start, c := at, text[at]
 		switch at++; {
 		case c == '"' || c == '\'':
@@ -121,9 +182,9 @@ func literals(text []byte, note func(name, value uint16) (hasRoom bool)) {
 			}
 		case c == '[' || c == '{':
 			if next := nextMark(text, at); next == ']' || next == '}' {
-				hasRoom = note(name, kindNothing)
+				note(name, kindNothing)
 			} else {
-				hasRoom = note(name, kindList)
+				note(name, kindList)
 			}
 		}
 	}

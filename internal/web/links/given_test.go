@@ -6,7 +6,7 @@ import (
 )
 
 func literalsOf(text string) (all [][2]uint16) {
-	literals([]byte(text), func(name, value uint16) bool { all = append(all, [2]uint16{name, value}); return true })
+	literals([]byte(text), func(name, value uint16) { all = append(all, [2]uint16{name, value}) })
 	return all
 }
 

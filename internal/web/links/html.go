@@ -92,26 +92,29 @@ type htmlScanner struct {
 	transform uint64 // the outline of the name of its XSLT sheet
 	cutShort  bool
 
-	nofollow   bool
-	hasRoot    bool
-	hasSheet   bool
-	inNoscript bool
-	hasHandler bool // a script in an attribute
-	posts      bool // It has a form that may be a pager or a notice, which only a browser can tell.
-	hasScript  bool
-	hasContent bool
-	hasMount   bool     // an empty div with an id, which is where a script puts a map or an application
-	scripts    uint64   // see Summary.Scripts
-	cues       []uint64 // the outlines of their names, once each
-	named      []span   // the values of the first maxRefs class and id attributes
-	data       []datum  // the first data attributes
-	givers     []giver  // see given.go
-	shown      int      // characters that a browser shows before any script has run, counted up to littleText
+	nofollow    bool
+	hasRoot     bool
+	hasSheet    bool
+	inNoscript  bool
+	hasHandler  bool // a script in an attribute
+	posts       bool // It has a form that may be a pager or a notice, which only a browser can tell.
+	hasScript   bool
+	hasContent  bool
+	hasMount    bool       // an empty div with an id, which is where a script puts a map or an application
+	scripts     uint64     // see Summary.Scripts
+	heldScripts uint64     // likewise, of those whose types browsers do not run
+	cues        []uint64   // the outlines of their names, once each
+	named       []span     // the values of the first maxRefs class and id attributes, and the names of elements
+	elements    [64]uint64 // the beginnings of names that are among those
+	custom      []span     // the attributes of the first elements that scripts define
+	data        []datum    // the first data attributes
+	givers      []giver    // see given.go
+	shown       int        // characters that a browser shows before any script has run, counted up to littleText
 }
 
 // reset makes the scanner as new, but keeps the memory of its lists.
 func (s *htmlScanner) reset() {
-	*s = htmlScanner{refs: s.refs[:0], cues: s.cues[:0], named: s.named[:0], data: s.data[:0], givers: s.givers[:0]}
+	*s = htmlScanner{refs: s.refs[:0], cues: s.cues[:0], named: s.named[:0], data: s.data[:0], givers: s.givers[:0], custom: s.custom[:0]}
 }
 
 func (s *htmlScanner) isXML() bool {
@@ -286,7 +289,11 @@ func (s *htmlScanner) startTag(at int) int {
 	t.all = span{int32(nameEnd), int32(end)}
 	if isControl(s.text[at:nameEnd]) {
 		s.cue(s.text[at:nameEnd])
+		if bytes.IndexByte(s.text[at:nameEnd], '-') > 0 && len(s.custom) < maxGivers {
+			s.custom = append(s.custom, t.all)
+		}
 	}
+	s.noteElement(at, nameEnd)
 	if t.interesting {
 		s.element(name, t)
 	}

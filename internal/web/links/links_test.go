@@ -272,11 +272,11 @@ func TestNofollowWithholdsLinksButNotEmbeds(t *testing.T) {
 func TestAPageWithScriptsHasTheNamesThatSelectorsWouldFind(t *testing.T) {
 	const body = `<p CLASS="a post-1  a" id=Gallery title=no data-class=no>no</p><!-- <p class=no> --><i class='post-22'/>`
 	var want NameSet
-	want.Add([]byte(".a > .post-3, #Gallery"))
-	want.Names = want.Names.WithPair(hashWord([]byte("data-class")), hashWord([]byte("no")))
+	want.Add([]byte(".a > .post-3, #Gallery p i script"))
+	want.Names = want.Names.WithPair(hashWord([]byte("post-")), hashWord(nil)).WithPair(hashWord([]byte("data-class")), hashWord([]byte("no")))
 	_, scripted := findIn(Document{URL: dir, ContentType: "text/html", Body: []byte(body + "<script>go()</script>")})
 	_, plain := findIn(Document{URL: dir, ContentType: "text/html", Body: []byte(body)})
-	if len(want.Names) != (3+3)*2 || string(scripted.Names) != string(want.Names) || plain.Names != nil {
+	if len(want.Names) != (6+3+3)*2 || string(scripted.Names) != string(want.Names) || plain.Names != nil {
 		t.Errorf("names %x, want %x; without a script %x", scripted.Names, want.Names, plain.Names)
 	}
 }
