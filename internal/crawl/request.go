@@ -44,6 +44,7 @@ const (
 	OpenToAll     Detail = 72 // its site lets the script read only what a stranger gets, so it goes without the session's cookies. It has the user's status, or signin.NotOpen
 	WayToIDs      Detail = 70 // the URLs to which its visitor has yet to walk, to get ids of its own
 	OwnIDs        Detail = 71 // the ids that it has got there, or from its page: see cookies.Own
+	TokensIDs     Detail = 80 // IDsHeld or IDsSent, and the ids of another page whose token a script sends with it
 	MD5s          Detail = 79 // the hashes of those that an earlier answer has shown: see package novelty
 	OldCookies    Detail = 59 // which of the old crawl's cookies a retry sends, after a first request has shown that
 	WayOut        Detail = 55 // see waysout.go

@@ -44,3 +44,9 @@ func (d Details) WithValues(replace func(name, value string) string) Details {
 	}
 	return d.With(ScriptHeaders, lines.String())
 }
+
+// One of these begins each TokensIDs. Held ids are sent only after the request has been refused without them.
+const IDsHeld, IDsSent = "-", "+"
+
+// MaxTokenAnswerBytes bounds the responses in which a token is sought.
+const MaxTokenAnswerBytes = 16 << 10

@@ -21,11 +21,11 @@ import (
 
 // HasOwnVisitor reports whether a request goes without the ids of its seed.
 func (t *Terms) HasOwnVisitor(e crawl.Entry) bool {
-	return t.keepsVisitorsApart() && !e.IsEmbed() && !t.Spec.Retry.WasSeed(e)
+	return t.KeepsVisitorsApart() && !e.IsEmbed() && !t.Spec.Retry.WasSeed(e)
 }
 
-// keepsVisitorsApart is false for a crawl that is a single visitor: one that is signed in, or shares all its cookies.
-func (t *Terms) keepsVisitorsApart() bool { return !t.Spec.SharesCookies() && !t.Session.SignsIn() }
+// KeepsVisitorsApart is false for a crawl that is a single visitor: one that is signed in, or shares all its cookies.
+func (t *Terms) KeepsVisitorsApart() bool { return !t.Spec.SharesCookies() && !t.Session.SignsIn() }
 
 func (p *jars) hasOwnVisitor(t *task) bool {
 	return t.lookup == nil && p.terms.HasOwnVisitor(t.item.Entry)
@@ -73,7 +73,7 @@ func (p *jars) holdBackIDs(t *task, chain *wire.Chain, set cookies.List, target 
 
 // handOnIDs takes a response that is being saved, and gives its ids to its embeds. It notes them in the task for those that scripts will ask for.
 func (p *jars) handOnIDs(now time.Time, t *task, result *wire.Result) {
-	if !p.terms.keepsVisitorsApart() || p.spec.Retry.WasSeed(t.item.Entry) || len(result.Cookies) == 0 && t.item.Details.Get(crawl.Chain) == "" {
+	if !p.terms.KeepsVisitorsApart() || p.spec.Retry.WasSeed(t.item.Entry) || len(result.Cookies) == 0 && t.item.Details.Get(crawl.Chain) == "" {
 		return
 	}
 	if ids := cookies.List(chainOf(t.item.Entry).Cookies).Then(now, result.Cookies).IDs(); len(ids) > 0 {

@@ -3,6 +3,7 @@ package renderer
 // This file turns what a browser has found into a reply for the holder.
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"strings"
@@ -142,7 +143,7 @@ func series(url string) string {
 }
 
 // addMisses returns the names of those that the page needs, and that the crawl is to fetch.
-func (r *report) addMisses(misses []browser.Miss) (missing []string) {
+func (r *report) addMisses(ctx context.Context, misses []browser.Miss) (missing []string) {
 	linked := sync.OnceValue(func() map[string]bool {
 		linked := map[string]bool{}
 		for _, link := range slices.AppendSeq(slices.Concat(r.result.Links, r.shown), maps.Keys(r.task.known)) {
@@ -161,7 +162,8 @@ func (r *report) addMisses(misses []browser.Miss) (missing []string) {
 		if miss.Details != "" && miss.Details.Get(crawl.Method) == "" && !miss.Second && linked()[series(miss.URL)] {
 			miss.Details = ""
 		}
-		if r.add(browser.Link{URL: miss.URL, Hop: hop}, miss.Details) && miss.Again {
+		details := miss.Details.With(crawl.TokensIDs, r.task.tokensIDs(ctx, miss))
+		if r.add(browser.Link{URL: miss.URL, Hop: hop}, details) && miss.Again {
 			missing = append(missing, miss.Name())
 		}
 	}

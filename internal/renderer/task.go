@@ -32,6 +32,8 @@ type task struct {
 	turn    *turn
 	counted bool // among the page's loads
 
+	hasOwnSession bool // The crawl is no single visitor.
+
 	known   map[browser.Link]bool   // to the crawl, from the page's text
 	written leftout.Tally           // the links by ftp and the like that the worker has counted in the page's text
 	savedIn map[browser.Link]string // their crawl.SavedIn
@@ -57,7 +59,7 @@ func (r *Renderer) runTask(t *turn, job *wire.RenderJob, h holder) (*wire.Render
 	}
 	defer saved.close()
 	j := &task{page: job.Page, archive: saved, holder: h, turn: t, known: map[browser.Link]bool{}, savedIn: map[browser.Link]string{}}
-	j.from = rendering.Document(job.Page)
+	j.from, j.hasOwnSession = rendering.Document(job.Page), terms.KeepsVisitorsApart()
 	j.scope = terms.Scope.MatchingWith(crawl.Matcher{Cache: r.patterns}).At(j.from)
 	if job.WithoutAds {
 		j.isAd = func(link crawl.Link) bool { return terms.IsAdvertising(job.AdServers, j.from, link) }
@@ -191,7 +193,7 @@ func (j *task) finish(ctx context.Context, result browser.Result, isLast bool) e
 	}
 	j.noteProgress(result)
 	r := j.newReport(result, nil)
-	missing := r.addMisses(result.Missed)
+	missing := r.addMisses(ctx, result.Missed)
 	for _, link := range behindWall {
 		r.add(browser.Link{URL: string(link.URL), Hop: link.Hop}, link.Details)
 	}

@@ -67,7 +67,7 @@ func (j *task) wait(ctx context.Context, w browser.Wait) error {
 	}
 	j.noteProgress(w.Result)
 	r := j.newReport(w.Result, w.Shown)
-	missing := r.addMisses(w.Missed)
+	missing := r.addMisses(ctx, w.Missed)
 	r.addLinks(known)
 	return j.turn.pause(w.MemoryBytes, func() error {
 		if err := j.sendParts(ctx, r); err != nil {

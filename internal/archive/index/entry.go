@@ -53,9 +53,9 @@ type Entry struct {
 	Charset string `json:"-"`
 	// Routes are its crawl.Routes, escaped like a segment of a path, and likewise.
 	Routes string `json:"-"`
-	// Cookie is what the site had set for the request, escaped like Routes, and likewise.
+	// Cookie is what the site had set for the request, escaped like Routes. Beside those entries, small embeds that may hold a token have it.
 	Cookie string `json:"-"`
-	// Scripted is "true" if only a script can make the request, and likewise.
+	// Scripted is "true" if only a script can make the request. Only entries that need a retry have it.
 	Scripted string `json:"-"`
 
 	// BodyDigest and Query stand for the body of a POST. OddQuery is "&" and its RequestBody, if that is not simply Query.

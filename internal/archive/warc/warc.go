@@ -41,7 +41,7 @@ const (
 	FieldHops       = "Fairshare-Hops"        // the latest hops from the seed; absent for a seed
 	FieldVia        = "Fairshare-Via"         // where the URL was found; absent for a seed
 	FieldCharset    = "Fairshare-Charset"     // of the document where it was found, if the URL needs a retry
-	FieldCookie     = "Fairshare-Cookie"      // that the site had set for its request, likewise
+	FieldCookie     = "Fairshare-Cookie"      // that the site had set for its request, likewise, and on an embed that may hold a token
 	FieldRoutes     = "Fairshare-Routes"      // that seeds name in it, likewise
 	FieldScripted   = "Fairshare-Scripted"    // "true" if only a script can make the request, likewise
 	FieldPost       = "Fairshare-Post"        // on a metadata record: the method, the digest and the query of a POST, which has no request record. On any: "script" for crawl.Apart

@@ -72,9 +72,10 @@ func path(url string) string {
 	return path
 }
 
-// miss returns what the crawl would fetch for a resource. It needs r.mu.
-func (res *resource) miss() Miss {
+// missOf returns what the crawl would fetch for a resource. It needs r.mu.
+func (r *requests) missOf(res *resource) Miss {
 	miss := res.Miss
+	miss.TokenFrom = r.tokenSource(res)
 	if res.apart != "" && miss.Details.Get(crawl.HeldHeaders) == "" {
 		miss.Details = res.apart
 	}
@@ -154,7 +155,7 @@ func (r *requests) result() Result {
 			}
 			continue
 		}
-		miss := res.miss()
+		miss := r.missOf(res)
 		if miss.Again = miss.Again && inVain[path(res.key)] < 2*max(1, r.variants[path(miss.URL)]); miss.Again {
 			r.remember(res)
 		}

@@ -97,7 +97,7 @@ func (r *requests) missToAwait(ctx context.Context, q request, res *resource) (M
 		if second, ok := r.secondOf(res); ok && !res.doubtful {
 			miss = second
 		} else if res.missed && !res.doubtful && (res.wire == "" || r.tripped[res.wire]) {
-			miss = res.miss()
+			miss = r.missOf(res)
 			miss.Again = miss.Again || res.isImage && r.listens
 		}
 		isNew = res.waitedFor != miss.Name()+fmt.Sprint(miss.Second)
