@@ -46,7 +46,7 @@ func FuzzATextIsReadBackAndForgesNoField(f *testing.F) {
 		var header warc.Header
 		header.Begin(warc.TypeMetadata, warc.NewID(), time.Unix(0, 0))
 		w := warc.NewWriter(&record)
-		w.Write(&header, Text{Title: "T", Lines: lines, Sources: "a\nb", Links: "c\nd", NoLines: lines == ""}.Block())
+		w.Write(&header, Text{Title: "T", Lines: lines, Sources: "a\nb", Links: "c\nd", NoLines: lines == "", Lacked: "e\nf"}.Block())
 		if err := w.Flush(); err != nil {
 			t.Fatal(err)
 		}
@@ -56,7 +56,7 @@ func FuzzATextIsReadBackAndForgesNoField(f *testing.F) {
 			}
 			return r
 		}, strings.Join(strings.FieldsFunc(lines, func(r rune) bool { return r == '\n' }), "\n"))
-		if got, err := Parse(record.Bytes()); err != nil || got != (Text{"T", want, "a\nb", "c\nd", lines == ""}) {
+		if got, err := Parse(record.Bytes()); err != nil || got != (Text{"T", want, "a\nb", "c\nd", lines == "", "e\nf"}) {
 			t.Errorf("%q: %#v, %v", lines, got, err)
 		}
 	})
