@@ -157,10 +157,10 @@ func (s *story) describe(p period) Straggler {
 	if s.usage.shared {
 		d.Place = "shared host"
 	} else if s.address != nil && s.address.crowdedAt(p.from) {
-		d.Place, d.Address = "crowded address", fmt.Sprint(s.address.number)
+		d.Place = "crowded address"
 	}
 	if s.address != nil {
-		d.Narrowed = s.address.narrowedIn(p)
+		d.Address, d.Narrowed = fmt.Sprint(s.address.number), s.address.narrowedIn(p)
 	}
 	if !s.auditor.calm(p.from, p.until) {
 		d.Fault = "beside a fault"
