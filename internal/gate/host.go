@@ -118,7 +118,11 @@ func (g *Gate) grantBegins(c *claim) instant {
 	h := c.host
 	floor := g.cap(h).delay
 	begin := max(g.earliest(h, c.limits.delay), g.afterLoss(c), c.laneBegins())
+	refused := g.fullRestsUntil(c) > g.now
 	for _, r := range h.rests {
+		if refused && r.by != c.arrival {
+			begin = max(begin, r.at+restAfterRefusal)
+		}
 		switch {
 		case r.by == c.arrival:
 		case r.page:

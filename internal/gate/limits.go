@@ -86,7 +86,8 @@ func newLimits(connections int, delay, embedDelay time.Duration) limits {
 // quick reports whether l allows short rests.
 func (l limits) quick() bool { return l.embedDelay < l.delay }
 
-func (l limits) full() limits { return fullLimits(l.connections, l.delay) }
+// full is what a refusal leaves of l.
+func (l limits) full() limits { return fullLimits(l.connections, max(l.delay, restAfterRefusal)) }
 
 // atGate is what the gate knows of a crawl's own limits.
 func (l limits) atGate() limits {

@@ -15,6 +15,8 @@ import (
 const (
 	// fullRestsFor is how long a refusal counts.
 	fullRestsFor = 10 * time.Minute
+	// restAfterRefusal is the least that a full rest then lasts, however fast the crawl was set to go. Site owners are promised that.
+	restAfterRefusal = time.Second
 	// A table adds refusalSlack, and a note noteSlack, so that a run of refusals costs few messages and writes.
 	refusalSlack, noteSlack = 5 * time.Second, time.Minute
 	// maxRefusals bounds the hosts that are remembered for one tenant, of which maxNotes are in the ledger. Further ones bind only their own crawls.
@@ -36,7 +38,7 @@ func (t *Table) RestInFull(now time.Time, host string) {
 
 // restInFull ends the entry's short rests until then, and the turns that rely on them.
 func (e *entry) restInFull(until instant) {
-	if e.limits().quick() {
+	if l := e.limits(); l.full() != l {
 		e.stop()
 		e.table.agent.post(e)
 	}
