@@ -100,6 +100,7 @@ type Standing struct {
 	InUse      float64          `json:"slots_in_use"`
 	Limit      crawl.Bottleneck `json:"limit" doc:"What holds it back, in a word, or empty. The crawl's limited_by explains it."`
 	WaitingFor string           `json:"waiting_for,omitempty" doc:"While the limit is host: a URL that fails or hangs there, which may be a robots.txt."`
+	Position   int              `json:"position,omitempty" doc:"While the limit is address: its place among the crawls that wait for a connection to its site's address, from 1."`
 }
 
 // CrawlQuery selects a page of the crawls that a caller owns.

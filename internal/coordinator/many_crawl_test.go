@@ -112,7 +112,7 @@ func (c *manyCrawl) begin(w *manyWorker) func() {
 		} else {
 			c.dirty.Store(true)
 			table.Observe(now, host, h.latency)
-			table.Answered(now, host, h.latency, false)
+			table.Answered(now, host, h.latency, wire.Answer_PAGE, false)
 		}
 		if h != own && requests > 0 {
 			table.Embedded(now, host, name, true)

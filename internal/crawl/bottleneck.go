@@ -23,6 +23,7 @@ const (
 
 // What only coordinators can know.
 const (
+	ByAddress   Bottleneck = "address" // it is in the line at a crowded address
 	ByShare     Bottleneck = "share"
 	ByTenant    Bottleneck = "total_weight"
 	ByStoreFull Bottleneck = "store_full"

@@ -96,7 +96,8 @@ func TestNoLimitIsConfirmedWhileAWorkerRidesWithoutIt(t *testing.T) {
 			r.sleep(d.between(2*second, 3*second))
 			asked := r.now()
 			r.expectLimit(host, set())
-			if r.startsAt(host, asked+timing.ObeyedWithin, asked+2*timing.ObeyedWithin) < 3 {
+			// The limit allows one start in that time. A host that has refused the crawl gets only two from its two connections.
+			if r.startsAt(host, asked+timing.ObeyedWithin, asked+2*timing.ObeyedWithin) < 2 {
 				r.breach("no worker rode without the limit")
 			}
 		})

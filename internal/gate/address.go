@@ -80,7 +80,7 @@ type location struct {
 	quick           quickUse // likewise
 	grantKind       laneKind // likewise; laneKinds if it has no exclusive grant
 
-	usual                mean // see width.observe
+	usuals               *usuals // nil until its answers count for its address
 	sampledAt, refusedAt instant
 	serving              bool // as counted at the address
 }
@@ -160,6 +160,7 @@ func (g *Gate) leaveAddress(h *host) {
 	if a := h.address; a.present == 0 {
 		a.timer.leave()
 		delete(g.addresses, a.name)
+		delete(g.lines, a)
 	}
 }
 
@@ -177,7 +178,7 @@ func (g *Gate) isShortOfConnections(a *address) bool {
 func (g *Gate) bound(a *address) int {
 	connections := addressWidth
 	if w := a.width; w != nil {
-		connections = min(w.connections, g.addressCeiling())
+		connections = min(w.inForce(g.now), g.addressCeiling())
 	}
 	if len(a.widest) > 0 {
 		connections = max(connections, int(-a.widest.next()))
@@ -248,19 +249,6 @@ func (g *Gate) isWatched(a *address) bool {
 	return g.isShortOfConnections(a) || a.width != nil && g.crowded(a)
 }
 
-// observeAtAddress takes one answer a second from each host, so that no single site, however
-// fast it is crawled, can make its neighbours' server look slow.
-func (g *Gate) observeAtAddress(c *claim, sample float64) {
-	h := c.host
-	if h.location == nil || !g.isWatched(h.address) || g.now < h.sampledAt+growEvery {
-		return
-	}
-	h.sampledAt = g.now
-	if w := g.widthOf(h.address); w.observe(sample, &h.usual, c.tenant()) && !h.address.excuse(g.now, w) {
-		g.halve(w, g.now)
-	}
-}
-
 func (h *host) setServing(serving bool) {
 	switch {
 	case h.location == nil || h.serving == serving:
@@ -304,8 +292,8 @@ func (g *Gate) overloadedAtAddress(h *host, seen instant) {
 		return
 	}
 	if a.refusals = 0; a.refused == nil || a.present == 1 {
-		g.halve(g.widthOf(a), seen)
+		g.refuse(g.widthOf(a), seen)
 	} else {
-		a.refused.narrow(g.now)
+		g.narrowAlone(a, a.refused.tenant, WidthChange{Server: a.key, Reason: Refused})
 	}
 }

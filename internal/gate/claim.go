@@ -35,6 +35,9 @@ type claim struct {
 	crawlDelay time.Duration // that its own crawl has read
 	toldRest   time.Duration // the longest that its table may add to the cost of an open turn
 
+	usuals    *usuals // nil until it has had an answer from a widened host
+	sampledAt instant
+
 	lane     lane                // of its exclusive grant
 	offers   []ticket            // those that its agent has yet to collect
 	probedAt instant             // when its agent was last asked to call, while it waited
@@ -103,7 +106,7 @@ func (g *Gate) update(c *claim, weight int, l limits, r *wire.GateReport) {
 	h := c.host
 	h.uncount(c) // Its weight may change.
 	h.join(g.now, &c.flow, c, c.table.owner)
-	if r.FullRests && !r.Lent { // On an exclusive grant it would not say when they end.
+	if !r.Lent && (r.FullRests || g.fullRestsUntil(c) > g.now) { // On an exclusive grant it would not say when they end.
 		l = l.full()
 	}
 	if c.table.pooled {

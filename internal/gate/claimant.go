@@ -11,6 +11,7 @@ import (
 // A claimant is one crawl at a crowded address.
 type claimant struct {
 	flow[claimant]
+	crawl   string
 	claims  int
 	arrival int64
 	line    queue[host] // those that wait for a connection on its account, oldest first
@@ -42,7 +43,7 @@ func (g *Gate) claimantOf(c *claim) *claimant {
 		if a.claimants == nil {
 			a.claimants = map[string]*claimant{}
 		}
-		c.claimant = cmp.Or(a.claimants[c.table.crawl], &claimant{arrival: c.arrival})
+		c.claimant = cmp.Or(a.claimants[c.table.crawl], &claimant{crawl: c.table.crawl, arrival: c.arrival})
 		a.claimants[c.table.crawl] = c.claimant
 		c.claimant.claims, c.claimant.out, c.claimant.requests = c.claimant.claims+1, c.claimant.out+c.occupied, c.claimant.requests+c.requests
 	}
@@ -166,6 +167,9 @@ func (g *Gate) settleAddress(a *address) {
 			g.settle(h)
 			h.passed = false
 		}
+	}
+	if len(a.ready) > 0 {
+		g.lines[a] = struct{}{}
 	}
 	if a.first(wants) != nil {
 		next = min(next, g.grow(g.widthOf(a), g.bound(a), g.addressCeiling()))

@@ -29,6 +29,8 @@ type site struct {
 	forbids    bool    // its robots.txt forbids everything
 	bans       float64 // the part of its answers that are 403
 	steady     bool    // its latency is always the same
+	// shape may change the time that it takes for a page or a file, of which its crawl has had so many.
+	shape func(work time.Duration, page bool, fetched int) time.Duration
 }
 
 // A server works on one request for each core, and the rest queue. Beyond its limit of
@@ -296,7 +298,11 @@ func (h *holding) prepare(v *visit) bool {
 // answered tells the table what a partition would of a response.
 func (h *holding) answered(r *request) {
 	if r.overloaded || !r.robots {
-		h.table.Answered(h.time(), r.host, r.end-r.start, r.overloaded)
+		kind := wire.Answer_FILE
+		if r.page {
+			kind = wire.Answer_PAGE
+		}
+		h.table.Answered(h.time(), r.host, r.end-r.start, kind, r.overloaded)
 	}
 	if r.refused {
 		h.table.RestInFull(h.time(), r.host)
@@ -347,6 +353,9 @@ func (h *holding) fetch(v *visit) {
 	}
 	if site.noise > 0 {
 		work = scale(work, math.Exp(site.noise*(h.rng.NormFloat64()-site.noise/2)))
+	}
+	if site.shape != nil {
+		work = site.shape(work, v.embeds == 0, h.crawl.fetched[host])
 	}
 	latency, overloaded := site.server.answer(h.now, work)
 	latency += h.crawl.hangs

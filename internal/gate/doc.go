@@ -20,7 +20,7 @@
 //     Crawl-delay and the operator's settings cap the result.
 //   - The hosts on one address share a bound (address.go).
 //
-// The last two find out how many connections a server bears in the same way (width.go), and only one
+// The last two find out how many connections a server bears in the same way (width.go, verdicts.go), and only one
 // of those is quick (quick.go). A host that refuses requests gets full rests (refusals.go), and gaps between them (pace.go).
 //
 // # Exclusive grants and tickets

@@ -22,6 +22,8 @@ type Gate struct {
 	Tenant func(crawl string) (name string, maxConnections int)
 	// FrozenUntil returns until when a crawl's last holder may have had requests open beyond its lease, or zero.
 	FrozenUntil func(partition string) time.Time
+	// Changed is told when a width is narrowed, and when it recovers.
+	Changed func(WidthChange)
 	// Barriers bound provisional grants. Without them there are none.
 	Barriers Barriers
 
@@ -34,7 +36,8 @@ type Gate struct {
 	losses      map[string]loss           // by crawl
 	hosts       map[string]*host
 	addresses   map[string]*address
-	widths      map[string]*width // of hosts and of addresses
+	lines       map[*address]struct{} // those at which crawls may be waiting
+	widths      map[string]*width     // of hosts and of addresses
 	policies    map[string]HostPolicy
 	inventory   inventory
 	provisional provisionalGrants
@@ -120,12 +123,14 @@ func New(now time.Time, epoch int64, leases []string, lastLeave time.Time) *Gate
 	g := &Gate{
 		MaxWidth: DefaultMaxWidth, Tenant: func(string) (string, int) { return "", 0 },
 		FrozenUntil: func(string) time.Time { return time.Time{} },
+		Changed:     func(WidthChange) {},
 		epoch:       epoch, inventory: newInventory(), unheard: map[taker]int{},
 		sessions: map[string]*session{}, crawls: map[string][]*remoteTable{}, losses: map[string]loss{},
 		hosts: map[string]*host{}, addresses: map[string]*address{}, widths: map[string]*width{},
 		policies: map[string]HostPolicy{}, notes: map[string]*wire.HostNote{}, unsavedWidths: map[*width]struct{}{},
 		refusals: map[string]*refusals{}, refused: map[string]int{}, noted: map[string]int{}, ownWidths: map[string]*queue[width]{},
 	}
+	g.lines = map[*address]struct{}{}
 	g.provisional = provisionalGrants{gate: g, mentioned: map[uint32]struct{}{}, waits: map[*host]bool{}}
 	g.now = g.clock.instant(now)
 	if !lastLeave.IsZero() {
@@ -406,7 +411,7 @@ func (g *Gate) hear(s *session, section *wire.GateTable) {
 	for _, sample := range section.Samples {
 		if c := t.claims[sample.Host]; c != nil && c.host.location != nil {
 			a := c.host.address
-			g.hearAnswers(c, &wire.GateReport{FirstByte: sample.FirstByte})
+			g.hearAnswers(c, &wire.GateReport{FirstByte: sample.FirstByte, FirstByteOf: sample.FirstByteOf})
 			a.lately.addTurn()
 			g.addressTimers.put(&a.timer, g.now)
 		}

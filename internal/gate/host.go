@@ -93,7 +93,7 @@ func (h *host) uncount(c *claim) {
 func (g *Gate) limits(h *host) limits {
 	l := h.asks.boldest()
 	if w := h.width; w != nil {
-		l.connections = max(l.connections, w.connections)
+		l.connections = max(l.connections, w.inForce(g.now))
 	}
 	return l.within(g.cap(h))
 }

@@ -234,7 +234,8 @@ func (s *samples) take(at instant, section func(*Table) *wire.GateTable) {
 	for _, e := range s.entries {
 		if e.sampled = false; e.firstByte > 0 { // Otherwise a report has carried it.
 			t := section(e.table)
-			t.Samples, e.firstByte = append(t.Samples, &wire.GateSample{Host: e.host, FirstByte: int64(e.firstByte)}), 0
+			sample := &wire.GateSample{Host: e.host, FirstByte: int64(e.firstByte), FirstByteOf: wire.Answer(e.firstByteOf)}
+			t.Samples, e.firstByte = append(t.Samples, sample), 0
 		}
 	}
 	*s = samples{}

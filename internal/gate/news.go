@@ -32,7 +32,7 @@ func (e *entry) makeEmbedded() *embedded {
 
 // addNews moves into a report what has waited for one.
 func (e *entry) addNews(r *wire.GateReport) *wire.GateReport {
-	r.FirstByte, e.firstByte = int64(e.firstByte), 0
+	r.FirstByte, r.FirstByteOf, e.firstByte = int64(e.firstByte), wire.Answer(e.firstByteOf), 0
 	if news := e.embedded; news != nil {
 		r.Embeds, r.Robots, r.RobotsFailure = news.embeds, news.ownRobots, news.ownFailure
 		news.embeds, news.ownRobots, news.ownFailure = nil, nil, nil
@@ -56,11 +56,11 @@ func (t *Table) Located(now time.Time, host, address string) {
 	})
 }
 
-// Answered records how long the host took to begin an answer, other than to robots.txt, which
+// Answered records how long the host took to begin an answer of some kind, other than to robots.txt, which
 // is often much faster than a page. overloaded says that it has answered 429 or 503.
-func (t *Table) Answered(now time.Time, host string, firstByte time.Duration, overloaded bool) {
+func (t *Table) Answered(now time.Time, host string, firstByte time.Duration, kind wire.Answer, overloaded bool) {
 	t.edit(now, host, func(e *entry, at instant) {
-		if e.firstByte = firstByte; e.exclusive && e.lane.kind() != plainGrant {
+		if e.firstByte, e.firstByteOf = firstByte, uint8(kind); e.exclusive && e.lane.kind() != plainGrant {
 			t.agent.samples.add(at, e)
 		}
 		if overloaded {

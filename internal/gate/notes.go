@@ -337,7 +337,7 @@ func (g *Gate) Notes(now time.Time) map[string]*wire.HostNote {
 func (g *Gate) noteWidth(w *width) {
 	note := &wire.HostWidth{
 		Connections: int32(w.connections), Halved: g.clock.unixNano(w.halvedAt), Grows: g.clock.unixNano(w.growAt),
-		Usual: w.usual.value, Samples: int32(w.usual.samples), Robots: w.robots,
+		FutileUntil: g.clock.unixNano(w.slowness.futileUntil), Robots: w.robots,
 	}
 	for _, e := range w.embedders {
 		note.Embedders = append(note.Embedders, &wire.Embedder{Domain: e.domain, Tenant: e.tenant, Fetched: e.fetched, SeenUnix: g.clock.time(e.seen).Unix()})
@@ -385,8 +385,11 @@ func (g *Gate) restoreWishes(note *wire.HostNote, expires instant) *wishes {
 }
 
 func (g *Gate) restoreWidth(w *width, note *wire.HostWidth) {
-	w.connections, w.usual, w.robots = int(note.Connections), mean{note.Usual, int(note.Samples)}, note.Robots
+	w.connections, w.robots, w.slowness.futileUntil = int(note.Connections), note.Robots, g.clock.fromUnixNano(note.FutileUntil)
 	w.halvedAt, w.growAt = g.clock.fromUnixNano(note.Halved), g.clock.fromUnixNano(note.Grows)
+	if w.growAt <= g.now { // Otherwise a halving may still hold it back.
+		w.grewAt = g.now
+	}
 	for _, e := range note.Embedders {
 		w.embedders = append(w.embedders, embedder{e.Domain, e.Tenant, e.Fetched, g.clock.instant(time.Unix(e.SeenUnix, 0))})
 	}

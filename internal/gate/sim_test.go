@@ -76,8 +76,9 @@ type sim struct {
 	lastPulse time.Duration
 	notes     map[string]*wire.HostNote
 
-	log    []*request
-	faults []span // when a site's wishes may not have reached everyone
+	changes []timedChange
+	log     []*request
+	faults  []span // when a site's wishes may not have reached everyone
 }
 
 type span struct{ from, to time.Duration }
@@ -269,6 +270,7 @@ func (s *sim) elect() {
 	}
 	g := New(s.time(), int64(len(s.leaders)+1), listed, lastLeave)
 	g.MaxWidth = cmp.Or(s.maxWidth, g.MaxWidth)
+	g.Changed = func(c WidthChange) { s.changes = append(s.changes, timedChange{s.now, c}) }
 	s.inherit(g)
 	for _, lease := range leases {
 		g.Join(s.time(), lease)

@@ -109,9 +109,18 @@ func (t *team[T]) isAtMost(now instant) bool {
 	return t.most > 0 && t.occupied >= t.most+int(max(0, now-t.narrowedAt-holdOff)/growEvery)
 }
 
-func (t *team[T]) narrow(now instant) {
-	if t.most == 0 || now >= t.narrowedAt+halveEvery {
-		t.most, t.narrowedAt = max(t.occupied/2, 1), now
-		t.queue.narrowedUntil = now + holdOff
+func (q *fairQueue[T]) isShared() bool { return q.present > 1 }
+
+// narrowTenant halves the connections that a tenant has. It returns zeros if it has changed nothing.
+func (q *fairQueue[T]) narrowTenant(now instant, tenant string) (from, to int) {
+	i, found := q.findTeam(tenant)
+	if !found {
+		return 0, 0
 	}
+	t := q.teams[i]
+	if t.most > 0 && now < t.narrowedAt+halveEvery {
+		return 0, 0
+	}
+	t.most, t.narrowedAt, q.narrowedUntil = max(t.occupied/2, 1), now, now+holdOff
+	return t.occupied, t.most
 }

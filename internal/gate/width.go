@@ -1,12 +1,8 @@
 package gate
 
 import (
-	"cmp"
-	"math"
 	"strings"
 	"time"
-
-	"github.com/harborlight/fairshare/internal/wire"
 )
 
 const (
@@ -21,15 +17,8 @@ const (
 	// halveEvery is how long a halving takes to have an effect. Trouble until then is no news.
 	halveEvery = 2 * time.Second
 
-	// Times to the first byte below minFirstByte count as that, since they vary as much for
-	// our own reasons. One answer counts as at most maxSlowdown times as slow as usual.
-	minFirstByte = 25 * time.Millisecond
-	maxSlowdown  = 4
-	// minSamples is the least number of answers that a mean is taken over. Half as many are
-	// needed before anything is added, and a quarter say what is usual for one site on an address.
-	minSamples = 16
-	// A server that answers this many times as fast as usual was strained when that was measured.
-	clearlyFaster = 1.5
+	// answersBeforeGrowth show how a server answers before it is pressed.
+	answersBeforeGrowth = 8
 
 	// maxWidths bounds the hosts and addresses whose widths are kept. The least recently used go.
 	// A tenant that is the only user of a tenth of them loses its own, so it cannot push out the others.
@@ -39,48 +28,45 @@ const (
 
 // A width is the number of connections that a host or an address has been found to bear.
 // It grows by one a second while crawls wait, and is halved when
-// the server says that it is overloaded, or takes twice as long to answer.
+// the server says that it is overloaded, or takes twice as long to answer (slowness.go, strain.go).
 //
 // It outlasts the claims on its host, and through the ledger it outlasts the gate.
+// The times of answers do not, so a new gate judges nothing until it has measured them itself.
 type width struct {
 	name   string
 	expiry place[width]
 	own    place[width] // in Gate.ownWidths while a single tenant has used it
 
 	connections int
+	grewAt      instant
 	growAt      instant
 	halvedAt    instant
 	answered    bool // since it last grew, so a server that has stopped answering gets no more
+	answers     int  // that this gate has heard of
+	halvedFrom  int  // until it is back there
 
-	// These are means of logarithms, which one large outlier hardly moves.
-	usual    mean    // of the first times to the first byte, from before we pressed the server
-	slowdown float64 // of the latest times, over what is usual
-	unloaded float64 // the slowdown that a doubling is counted from: zero, or less
+	onTrial    int // its connections until trialUntil
+	trialUntil instant
 
-	// A tenant can get slow answers at will, by asking for what is costly. So the one that has lately had most of
-	// them is a suspect, and a doubling is the server's only if the others' answers have slowed too.
-	suspect   string
-	suspicion float64
-	latest    float64 // the suspect's last excess
-	others    float64 // their slowdown
+	slowness slowness
+	strain   strain
+	usuals   usuals // of a host, over all crawls
 
 	evidence // of a host
 
 	savedAt instant // when it was last put in a note
 }
 
-type mean struct {
-	value   float64
-	samples int
+// inForce is how many connections it has now.
+func (w *width) inForce(now instant) int {
+	if now < w.trialUntil {
+		return min(w.onTrial, w.connections)
+	}
+	return w.connections
 }
 
-// add takes in a sample, unless the mean has enough.
-func (m *mean) add(sample float64, enough int) {
-	if m.samples < enough {
-		m.samples++
-		m.value += (sample - m.value) / float64(m.samples)
-	}
-}
+// half goes by the connections that are in use, since to take away idle ones would spare the server nothing.
+func (w *width) half(inUse int) int { return max(min(w.connections, max(inUse, addressWidth))/2, 1) }
 
 // width returns the width of a host or an address, and keeps it for as long as evidence lasts.
 // tenant is the one that it is for, or empty if that is not a single one.
@@ -134,98 +120,46 @@ func (g *Gate) forgetWidth(w *width) {
 // grow is called while a crawl waits because all of the current connections are occupied. It
 // returns when to call it again: now if it has added one, and never if that needs an answer first.
 func (g *Gate) grow(w *width, current, ceiling int) instant {
-	if current >= ceiling || !w.answered || w.usual.samples < minSamples/2 {
-		return never
+	next := never
+	if g.now < w.trialUntil { // A trial that shows nothing must not have cost any growth.
+		current, next = max(current, w.connections), w.trialUntil
+	}
+	if current >= ceiling || !w.answered || w.answers < answersBeforeGrowth {
+		return next
 	}
 	if g.now < w.growAt {
-		return w.growAt
+		return min(next, w.growAt)
 	}
-	w.connections, w.growAt, w.answered = current+1, g.now+growEvery, false
+	change := WidthChange{Server: w.name, From: w.connections, To: current + 1}
+	if w.halvedFrom > 0 && change.To >= w.halvedFrom {
+		w.halvedFrom, change.Reason = 0, Recovered
+	} else if w.grewAt < w.halvedAt {
+		change.Reason = Growing
+	}
+	if change.Reason != "" {
+		g.Changed(change)
+	}
+	w.connections, w.grewAt, w.growAt, w.answered = change.To, g.now, g.now+growEvery, false
 	g.unsavedWidths[w] = struct{}{}
 	return g.now
 }
 
-// halve reacts to trouble that was seen at the given time. Hearing of it again does no harm.
-func (g *Gate) halve(w *width, seen instant) {
-	w.growAt = max(w.growAt, seen+holdOff)
-	if seen >= w.halvedAt+halveEvery {
-		w.connections, w.halvedAt, w.slowdown, w.others = max(w.connections/2, 1), g.now, w.unloaded, 0
-		g.unsavedWidths[w] = struct{}{}
+// refuse reacts to a 429 or 503 that was seen at the given time. Hearing of it again does no harm.
+func (g *Gate) refuse(w *width, seen instant) {
+	if w.growAt = max(w.growAt, seen+holdOff); seen >= w.halvedAt+halveEvery {
+		from := w.inForce(g.now)
+		g.halve(w, max(from/2, 1), seen, WidthChange{Server: w.name, From: from, Reason: Refused})
 	}
 }
 
-// observe takes in the logarithm of a time to the first byte. At an address, site is what is
-// usual for the site that gave it, which may be far from what is usual for its neighbours.
-// It reports whether the latest together have doubled.
-func (w *width) observe(sample float64, site *mean, tenant string) (doubled bool) {
-	w.answered = true
-	if w.connections == 1 { // If it is slow now, that is not our doing, and becomes what is usual.
-		w.usual.samples = min(w.usual.samples, minSamples-1)
-		w.slowdown, w.unloaded, w.others, *site = 0, 0, 0, mean{}
+// halve narrows a width to so many connections, for trouble that was seen at the given time.
+func (g *Gate) halve(w *width, to int, seen instant, change WidthChange) {
+	if change.To = to; to < change.From {
+		w.halvedFrom = max(w.halvedFrom, w.connections)
+		g.Changed(change)
 	}
-	if usual := cmp.Or(*site, w.usual); usual.samples > 0 {
-		// A wider server gives more answers, so its mean can be over more, and less noisy.
-		excess := min(sample-usual.value, math.Log(maxSlowdown))
-		w.slowdown += (excess - w.slowdown) / float64(max(minSamples, 2*w.connections))
-		w.blame(tenant, excess)
-	}
-	w.usual.add(sample, minSamples)
-	site.add(sample-w.slowdown, minSamples/4)
-	w.unloaded = min(w.unloaded, w.slowdown+math.Log(clearlyFaster))
-	return w.slowdown-w.unloaded > math.Log(2)
-}
-
-// blame finds the suspect by a vote in which each answer counts by its excess, and fades.
-func (w *width) blame(tenant string, excess float64) {
-	const memory = minSamples / 2
-	w.suspicion -= w.suspicion / memory
-	switch {
-	case tenant == w.suspect:
-		w.suspicion, w.latest = w.suspicion+excess, excess
-	case excess > w.suspicion:
-		w.others += (w.latest - w.others) / memory
-		w.suspect, w.suspicion, w.latest = tenant, excess-max(w.suspicion, 0), excess
-	default:
-		w.others += (excess - w.others) / memory
-		w.suspicion -= max(excess, 0)
-	}
-}
-
-// excuse reports whether a doubling is only one tenant's doing, and then narrows that tenant's part of the server.
-// It may also have made the answers seem to double, by getting very quick ones before.
-func (q *fairQueue[T]) excuse(now instant, w *width) bool {
-	slow := w.slowdown > math.Log(clearlyFaster)
-	if q.present == 1 || slow && w.others > math.Log(clearlyFaster) {
-		return false
-	}
-	if i, found := q.findTeam(w.suspect); found && slow {
-		q.teams[i].narrow(now)
-	}
-	w.slowdown, w.unloaded = 0, 0
-	return true
-}
-
-// hearAnswers passes on to a host's width, and to its address's, how the host has answered.
-func (g *Gate) hearAnswers(c *claim, r *wire.GateReport) {
-	h := c.host
-	w := h.width
-	if g.policy(h.name).Widen {
-		w = g.width(h.name, 1, "")
-	}
-	if r.OverloadedAgo > 0 {
-		seen := g.now - time.Duration(r.OverloadedAgo)
-		if w != nil {
-			g.halve(w, seen)
-		}
-		g.overloadedAtAddress(h, seen)
-	} else if r.FirstByte > 0 {
-		h.setServing(true)
-	}
-	if r.FirstByte > 0 {
-		sample := math.Log(max(time.Duration(r.FirstByte), minFirstByte).Seconds())
-		if w != nil && w.observe(sample, &mean{}, c.tenant()) && !h.excuse(g.now, w) {
-			g.halve(w, g.now)
-		}
-		g.observeAtAddress(c, sample)
-	}
+	w.connections, w.halvedAt, w.growAt, w.trialUntil = to, g.now, max(w.growAt, seen+holdOff), 0
+	w.slowness.halved(g.now)
+	w.strain.yield(g.now, holdOff)
+	g.unsavedWidths[w] = struct{}{}
 }

@@ -27,7 +27,7 @@ func (p *hosts) tellGate(now time.Time, host string, end *wire.VisitEnd) {
 	status := end.Failure.GetStatus()
 	overloaded := status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable
 	if end.FirstByteNs > 0 || overloaded {
-		p.table.Answered(now, host, time.Duration(end.FirstByteNs), overloaded)
+		p.table.Answered(now, host, time.Duration(end.FirstByteNs), end.FirstByteOf, overloaded)
 	}
 }
 

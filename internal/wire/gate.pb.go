@@ -282,7 +282,8 @@ type GateReport struct {
 	Requests       int32                  `protobuf:"varint,27,opt,name=requests,proto3" json:"requests,omitempty"`                                   // that its turns have been allowed so far, also under an exclusive grant
 	Lane           *GateLane              `protobuf:"bytes,30,opt,name=lane,proto3" json:"lane,omitempty"`                                            // of its exclusive grant, if that has one
 	// These are news since the last report, and may come with "gone". Losing them is harmless.
-	FirstByte     int64          `protobuf:"varint,15,opt,name=first_byte,json=firstByte,proto3" json:"first_byte,omitempty"` // how long the latest answer took to begin
+	FirstByte     int64          `protobuf:"varint,15,opt,name=first_byte,json=firstByte,proto3" json:"first_byte,omitempty"`                               // how long the latest answer took to begin
+	FirstByteOf   Answer         `protobuf:"varint,31,opt,name=first_byte_of,json=firstByteOf,proto3,enum=fairshare.Answer" json:"first_byte_of,omitempty"` // the kind of that answer
 	Embeds        []*GateEmbed   `protobuf:"bytes,16,rep,name=embeds,proto3" json:"embeds,omitempty"`
 	Robots        *RobotsRules   `protobuf:"bytes,17,opt,name=robots,proto3" json:"robots,omitempty"` // as its crawl fetched them
 	RobotsFailure *RobotsFailure `protobuf:"bytes,18,opt,name=robots_failure,json=robotsFailure,proto3" json:"robots_failure,omitempty"`
@@ -488,6 +489,13 @@ func (x *GateReport) GetFirstByte() int64 {
 	return 0
 }
 
+func (x *GateReport) GetFirstByteOf() Answer {
+	if x != nil {
+		return x.FirstByteOf
+	}
+	return Answer_OTHER
+}
+
 func (x *GateReport) GetEmbeds() []*GateEmbed {
 	if x != nil {
 		return x.Embeds
@@ -514,6 +522,7 @@ type GateSample struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
 	FirstByte     int64                  `protobuf:"varint,2,opt,name=first_byte,json=firstByte,proto3" json:"first_byte,omitempty"`
+	FirstByteOf   Answer                 `protobuf:"varint,3,opt,name=first_byte_of,json=firstByteOf,proto3,enum=fairshare.Answer" json:"first_byte_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -560,6 +569,13 @@ func (x *GateSample) GetFirstByte() int64 {
 		return x.FirstByte
 	}
 	return 0
+}
+
+func (x *GateSample) GetFirstByteOf() Answer {
+	if x != nil {
+		return x.FirstByteOf
+	}
+	return Answer_OTHER
 }
 
 // GateLane bounds an exclusive grant to some connections of the host's address.
@@ -1298,7 +1314,7 @@ const file_gate_proto_rawDesc = "" +
 	"\x05owner\x18\b \x01(\v2\x10.fairshare.OwnerR\x05owner\x12%\n" +
 	"\x0eignores_robots\x18\t \x01(\bR\rignoresRobots\x12\x16\n" +
 	"\x06pooled\x18\v \x01(\bR\x06pooled\x12\x1a\n" +
-	"\bstarting\x18\x1e \x01(\bR\bstarting\"\xd4\x06\n" +
+	"\bstarting\x18\x1e \x01(\bR\bstarting\"\x8b\a\n" +
 	"\n" +
 	"GateReport\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
@@ -1330,15 +1346,17 @@ const file_gate_proto_rawDesc = "" +
 	"\brequests\x18\x1b \x01(\x05R\brequests\x12'\n" +
 	"\x04lane\x18\x1e \x01(\v2\x13.fairshare.GateLaneR\x04lane\x12\x1d\n" +
 	"\n" +
-	"first_byte\x18\x0f \x01(\x03R\tfirstByte\x12,\n" +
+	"first_byte\x18\x0f \x01(\x03R\tfirstByte\x125\n" +
+	"\rfirst_byte_of\x18\x1f \x01(\x0e2\x11.fairshare.AnswerR\vfirstByteOf\x12,\n" +
 	"\x06embeds\x18\x10 \x03(\v2\x14.fairshare.GateEmbedR\x06embeds\x12.\n" +
 	"\x06robots\x18\x11 \x01(\v2\x16.fairshare.RobotsRulesR\x06robots\x12?\n" +
-	"\x0erobots_failure\x18\x12 \x01(\v2\x18.fairshare.RobotsFailureR\rrobotsFailureJ\x04\b\x06\x10\a\"?\n" +
+	"\x0erobots_failure\x18\x12 \x01(\v2\x18.fairshare.RobotsFailureR\rrobotsFailureJ\x04\b\x06\x10\a\"v\n" +
 	"\n" +
 	"GateSample\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x1d\n" +
 	"\n" +
-	"first_byte\x18\x02 \x01(\x03R\tfirstByte\"V\n" +
+	"first_byte\x18\x02 \x01(\x03R\tfirstByte\x125\n" +
+	"\rfirst_byte_of\x18\x03 \x01(\x0e2\x11.fairshare.AnswerR\vfirstByteOf\"V\n" +
 	"\bGateLane\x12 \n" +
 	"\vconnections\x18\x01 \x01(\x05R\vconnections\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x03R\x04held\x12\x14\n" +
@@ -1431,8 +1449,9 @@ var file_gate_proto_goTypes = []any{
 	(*HoldReply)(nil),     // 13: fairshare.HoldReply
 	nil,                   // 14: fairshare.HoldRequest.HoldsEntry
 	(*Owner)(nil),         // 15: fairshare.Owner
-	(*RobotsRules)(nil),   // 16: fairshare.RobotsRules
-	(*Failure)(nil),       // 17: fairshare.Failure
+	(Answer)(0),           // 16: fairshare.Answer
+	(*RobotsRules)(nil),   // 17: fairshare.RobotsRules
+	(*Failure)(nil),       // 18: fairshare.Failure
 }
 var file_gate_proto_depIdxs = []int32{
 	1,  // 0: fairshare.GateRequest.tables:type_name -> fairshare.GateTable
@@ -1441,23 +1460,25 @@ var file_gate_proto_depIdxs = []int32{
 	15, // 3: fairshare.GateTable.owner:type_name -> fairshare.Owner
 	5,  // 4: fairshare.GateReport.ends:type_name -> fairshare.GateEnd
 	4,  // 5: fairshare.GateReport.lane:type_name -> fairshare.GateLane
-	7,  // 6: fairshare.GateReport.embeds:type_name -> fairshare.GateEmbed
-	16, // 7: fairshare.GateReport.robots:type_name -> fairshare.RobotsRules
-	6,  // 8: fairshare.GateReport.robots_failure:type_name -> fairshare.RobotsFailure
-	17, // 9: fairshare.RobotsFailure.failure:type_name -> fairshare.Failure
-	9,  // 10: fairshare.GateReply.orders:type_name -> fairshare.GateOrder
-	10, // 11: fairshare.GateOrder.tickets:type_name -> fairshare.GateTicket
-	11, // 12: fairshare.GateOrder.cap:type_name -> fairshare.GateLimits
-	11, // 13: fairshare.GateOrder.shared:type_name -> fairshare.GateLimits
-	16, // 14: fairshare.GateOrder.robots:type_name -> fairshare.RobotsRules
-	6,  // 15: fairshare.GateOrder.robots_failure:type_name -> fairshare.RobotsFailure
-	4,  // 16: fairshare.GateOrder.lane:type_name -> fairshare.GateLane
-	14, // 17: fairshare.HoldRequest.holds:type_name -> fairshare.HoldRequest.HoldsEntry
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	16, // 6: fairshare.GateReport.first_byte_of:type_name -> fairshare.Answer
+	7,  // 7: fairshare.GateReport.embeds:type_name -> fairshare.GateEmbed
+	17, // 8: fairshare.GateReport.robots:type_name -> fairshare.RobotsRules
+	6,  // 9: fairshare.GateReport.robots_failure:type_name -> fairshare.RobotsFailure
+	16, // 10: fairshare.GateSample.first_byte_of:type_name -> fairshare.Answer
+	18, // 11: fairshare.RobotsFailure.failure:type_name -> fairshare.Failure
+	9,  // 12: fairshare.GateReply.orders:type_name -> fairshare.GateOrder
+	10, // 13: fairshare.GateOrder.tickets:type_name -> fairshare.GateTicket
+	11, // 14: fairshare.GateOrder.cap:type_name -> fairshare.GateLimits
+	11, // 15: fairshare.GateOrder.shared:type_name -> fairshare.GateLimits
+	17, // 16: fairshare.GateOrder.robots:type_name -> fairshare.RobotsRules
+	6,  // 17: fairshare.GateOrder.robots_failure:type_name -> fairshare.RobotsFailure
+	4,  // 18: fairshare.GateOrder.lane:type_name -> fairshare.GateLane
+	14, // 19: fairshare.HoldRequest.holds:type_name -> fairshare.HoldRequest.HoldsEntry
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_gate_proto_init() }

@@ -1652,12 +1652,11 @@ func (x *HostNote) GetReaders() map[string]int64 {
 type HostWidth struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Connections   int32                  `protobuf:"varint,1,opt,name=connections,proto3" json:"connections,omitempty"`
-	Halved        int64                  `protobuf:"varint,2,opt,name=halved,proto3" json:"halved,omitempty"`      // when, last
-	Grows         int64                  `protobuf:"varint,3,opt,name=grows,proto3" json:"grows,omitempty"`        // when it may next grow
-	Usual         float64                `protobuf:"fixed64,4,opt,name=usual,proto3" json:"usual,omitempty"`       // the mean of the logarithms of its times to the first byte, in seconds
-	Samples       int32                  `protobuf:"varint,5,opt,name=samples,proto3" json:"samples,omitempty"`    // in that mean
-	Embedders     []*Embedder            `protobuf:"bytes,6,rep,name=embedders,proto3" json:"embedders,omitempty"` // oldest first
-	Robots        []*RobotsRules         `protobuf:"bytes,7,rep,name=robots,proto3" json:"robots,omitempty"`       // that serve all crawls
+	Halved        int64                  `protobuf:"varint,2,opt,name=halved,proto3" json:"halved,omitempty"`                              // when, last
+	Grows         int64                  `protobuf:"varint,3,opt,name=grows,proto3" json:"grows,omitempty"`                                // when it may next grow
+	FutileUntil   int64                  `protobuf:"varint,8,opt,name=futile_until,json=futileUntil,proto3" json:"futile_until,omitempty"` // it is not halved for slowness before then, since that did not help
+	Embedders     []*Embedder            `protobuf:"bytes,6,rep,name=embedders,proto3" json:"embedders,omitempty"`                         // oldest first
+	Robots        []*RobotsRules         `protobuf:"bytes,7,rep,name=robots,proto3" json:"robots,omitempty"`                               // that serve all crawls
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1713,16 +1712,9 @@ func (x *HostWidth) GetGrows() int64 {
 	return 0
 }
 
-func (x *HostWidth) GetUsual() float64 {
+func (x *HostWidth) GetFutileUntil() int64 {
 	if x != nil {
-		return x.Usual
-	}
-	return 0
-}
-
-func (x *HostWidth) GetSamples() int32 {
-	if x != nil {
-		return x.Samples
+		return x.FutileUntil
 	}
 	return 0
 }
@@ -3389,15 +3381,14 @@ const file_records_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a:\n" +
 	"\fReadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x05\x10\x06\"\xee\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x05\x10\x06\"\xed\x01\n" +
 	"\tHostWidth\x12 \n" +
 	"\vconnections\x18\x01 \x01(\x05R\vconnections\x12\x16\n" +
 	"\x06halved\x18\x02 \x01(\x03R\x06halved\x12\x14\n" +
-	"\x05grows\x18\x03 \x01(\x03R\x05grows\x12\x14\n" +
-	"\x05usual\x18\x04 \x01(\x01R\x05usual\x12\x18\n" +
-	"\asamples\x18\x05 \x01(\x05R\asamples\x121\n" +
+	"\x05grows\x18\x03 \x01(\x03R\x05grows\x12!\n" +
+	"\ffutile_until\x18\b \x01(\x03R\vfutileUntil\x121\n" +
 	"\tembedders\x18\x06 \x03(\v2\x13.fairshare.EmbedderR\tembedders\x12.\n" +
-	"\x06robots\x18\a \x03(\v2\x16.fairshare.RobotsRulesR\x06robots\"q\n" +
+	"\x06robots\x18\a \x03(\v2\x16.fairshare.RobotsRulesR\x06robotsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"q\n" +
 	"\bEmbedder\x12\x16\n" +
 	"\x06domain\x18\x01 \x01(\aR\x06domain\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\aR\x06tenant\x12\x18\n" +

@@ -1,13 +1,15 @@
 # 4505. Crawls at a crowded address can fall to one connection without any fault
 
-Status: open
+Status: mended
 
 **Found by** an independent check of the system's limits.
 
-**How it shows.** Cached front pages or slower neighbours at the address cause that. In one test the crawls made 0.7 requests a second in place of 28.
+**Showed as** 0.7 requests a second in place of 28, at an address whose sites had cached front pages, or were slower than their earlier neighbours.
 
-**Cause.** The gate guesses an address's health by comparing the times of different sites and pages.
+**Cause.** The gate compared a site's first answer with other sites', and its next answers with that first one. It then kept the false slowdown in what was usual.
 
-**Fix.** None has been tried yet.
+**Fix.** Each site is compared only with itself, by kind of answer, and its first answer is left out. See [470](../470-judging-a-server-by-its-times.md).
 
-**Test.** `lab/bugs/scripts/limits/4505-cached_front_pages_choke_an_address.py`, `lab/bugs/scripts/limits/4505-one_tenant_stays_narrowed.py`, `lab/bugs/scripts/limits/4505-slower_neighbours_choke_an_address.py` are expected to fail.
+**Cost.** A weak server is strained for a few seconds longer before it is halved.
+
+**Test.** `TestAServerThatNeverSlowsDownIsNeverHalved` in `internal/gate`.

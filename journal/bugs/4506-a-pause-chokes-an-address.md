@@ -1,11 +1,15 @@
 # 4506. A pause of 15 s, at a site or at our workers, slows the crawls at its address for a minute
 
-Status: open
+Status: mended
 
 **Found by** an independent check of the system's limits.
 
-**Cause.** The gate takes each slow answer of the pause for a new sign of overload.
+**Showed as** an address at a twentieth of its rate for a minute, after 15 s of pauses at its machine or at our workers.
 
-**Fix.** None has been tried yet.
+**Cause.** The gate halved every 2 s, and never asked whether that had helped. And a response's time ran until the worker had read it.
 
-**Test.** `lab/bugs/scripts/limits/4506-a_passing_delay_chokes_an_address.py`, `lab/bugs/scripts/limits/4506-paused_workers_choke_an_address.py` are expected to fail.
+**Fix.** Slowness must last, halves once in 30 s at most, and is ignored for ten minutes if that did not help. A response's time ends when the kernel received it. See [470](../470-judging-a-server-by-its-times.md).
+
+**Cost.** Reads use `recvmsg` with a time stamp. A pause of the worker's whole machine still counts as the site's time, which errs towards politeness.
+
+**Test.** `TestAHalvingThatDidNotHelpIsNotRepeatedButARefusalCounts` in `internal/gate`, and `TestTimeForWhichAResponseLiesUnreadIsNotTheSites` in `internal/web/fetch`.

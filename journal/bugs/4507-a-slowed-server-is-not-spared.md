@@ -1,13 +1,15 @@
 # 4507. A site that slows down or refuses is not always spared as we promise its owner
 
-Status: open
+Status: mended
 
 **Found by** an independent check of the system's limits.
 
-**How it shows.** An address that takes twice as long may keep its connections. A crawl with a delay of under a second does not rest a full second after a refusal.
+**Showed as** a server that had become three times as slow and still got 96% of the load. And a crawl with `delay_ms` 50 rested 50 ms after a refusal.
 
-**Cause.** The gate's guess misses a steady slowdown, and the rest after a refusal is the crawl's own `delay_ms`.
+**Cause.** Quick pictures were compared with a page, which hid the doubling. A halving took only idle connections. And the rest after a refusal was the crawl's own delay.
 
-**Fix.** None has been tried yet.
+**Fix.** Pictures are compared with pictures, and a halving goes by the connections in use. The rest after a refusal is at least a second. See [470](../470-judging-a-server-by-its-times.md).
 
-**Test.** `lab/bugs/scripts/limits/4507-a_slowed_server_is_not_spared.py`, `lab/bugs/scripts/core/4507-refusal_does_not_slow_a_fast_crawl.py` are expected to fail.
+**Cost.** One 403 slows a fast crawl at that host to a request a second on each connection, for ten minutes.
+
+**Test.** `TestAServerThatSlowsDownIsHalvedOnceForThirtySeconds` and `TestARefusalBringsASecondsRestToAFastCrawlAndItsTenantsNext` in `internal/gate`.

@@ -1,13 +1,15 @@
 # 4511. Many new crawls at one address start late, without a position
 
-Status: open
+Status: mended
 
 **Found by** an independent check of the system's limits.
 
-**How it shows.** 150 such crawls took 13 s.
+**Showed as** 150 crawls that took up to 13 s to start, and were `running` without a position.
 
-**Cause.** An address begins with few connections, and a crawl that waits for it has no place in any queue.
+**Cause.** An address begins with 8 connections, and nothing outside the gate knew of its line.
 
-**Fix.** None has been tried yet.
+**Fix.** The leader publishes each line's order with its standings. A crawl that can only wait shows the limit `address` and `standing.position`. The starts take as long as before, since site owners are promised that growth. The crawl stays `running`: it has a worker, a `started_at`, and perhaps requests behind it.
 
-**Test.** `lab/bugs/scripts/limits/4511-a_burst_at_one_address_starts_late.py` is expected to fail.
+**Cost.** The leader sorts the lines once a second.
+
+**Test.** `TestCrawlsThatWaitForTheirAddressHavePositions` in `internal/gate`, and `TestACrawlThatWaitsForItsAddressIsToldItsPosition` in `internal/coordinator/monitor`.

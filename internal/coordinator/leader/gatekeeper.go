@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"maps"
+	"math"
 	"sync"
 	"time"
 
@@ -51,7 +53,7 @@ type gatekeeper struct {
 }
 
 // newGatekeeper must be given leases that were read after the term began.
-func newGatekeeper(l *ledger.Ledger, term *ledger.Term, leases []*wire.LeaseRecord, maxWidth int) *gatekeeper {
+func newGatekeeper(l *ledger.Ledger, term *ledger.Term, leases []*wire.LeaseRecord, maxWidth int, log *slog.Logger) *gatekeeper {
 	ids := make([]string, len(leases))
 	for i, record := range leases {
 		ids[i] = record.Lease.Id
@@ -63,6 +65,9 @@ func newGatekeeper(l *ledger.Ledger, term *ledger.Term, leases []*wire.LeaseReco
 	}
 	k.gate.MaxWidth, k.gate.Tenant = min(cmp.Or(maxWidth, gate.DefaultMaxWidth), gate.MaxWidth), func(id string) (string, int) {
 		return ledger.Ask2(l, (*rules.Crawls).TenantOf, id)
+	}
+	k.gate.Changed = func(c gate.WidthChange) {
+		log.Info("width changed", "server", c.Server, "from", c.From, "to", c.To, "reason", c.Reason, "tenant", c.Tenant, "slowdown", math.Round(10*c.Slowdown)/10)
 	}
 	k.gate.FrozenUntil = func(crawl string) time.Time {
 		return ledger.Ask(l, (*rules.Crawls).FrozenUntil, crawl)
@@ -127,6 +132,12 @@ func (k *gatekeeper) ringLocked(lease string) {
 func (k *gatekeeper) updateNotBackedUp() {
 	leases := ledger.View(k.ledger, (*rules.Workers).LeasesNotBackedUp)
 	k.do(func(now time.Time) { k.gate.SetNotBackedUp(now, leases) })
+}
+
+func (k *gatekeeper) positions() map[string]int32 {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.gate.Positions(time.Now())
 }
 
 func (k *gatekeeper) join(lease string) {

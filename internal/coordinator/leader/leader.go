@@ -86,7 +86,7 @@ func (s *Service) lead(ctx context.Context) error {
 	l := &leader{
 		ledger: s.cfg.Ledger, term: term, log: log,
 		renderers: renderers{byName: map[string]renderer{}},
-		shares:    shares, gate: newGatekeeper(s.cfg.Ledger, term, leases, s.cfg.MaxWidth),
+		shares:    shares, gate: newGatekeeper(s.cfg.Ledger, term, leases, s.cfg.MaxWidth, log),
 		upkeep: upkeep.New(upkeep.Config{
 			Policy: s.cfg.Upkeep, Ledger: s.cfg.Ledger, Term: term, Store: s.background, CheckStore: ownStore.check, Collect: s.delegateCollecting, Log: log,
 			StoreIsFull: shares.storeIsFull,

@@ -176,6 +176,7 @@ func (s *Service) RefreshStandings() *rpc.StandingsReply {
 		return nil
 	}
 	standings := l.shares.standings()
+	standings.AtAddresses = l.gate.positions()
 	standings.Renderers = l.renderers.live(timing.RenewEvery) // People see a renderer only once workers have heard of it.
 	l.standings.Store(standings)
 	return standings

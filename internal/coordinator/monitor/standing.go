@@ -25,7 +25,7 @@ func (o *Observer) Standing(c ledger.Crawl) api.Standing {
 	}
 	standings := o.standings.Load()
 	planned := (*o.byCrawl.Load())[c.ID]
-	limit := crawl.Bottleneck(planned.GetLimit())
+	limit, position := crawl.Bottleneck(planned.GetLimit()), standings.GetAtAddresses()[c.ID]
 	switch {
 	case c.Head.Losses.GetTrialNs() > 0: // it may be waiting for its cell, and so report nothing
 		limit = crawl.ByTrial
@@ -34,12 +34,17 @@ func (o *Observer) Standing(c ledger.Crawl) api.Standing {
 		limit = crawl.ByStoreFull
 	case storeFails(standings.GetWorkers()[c.Head.Holder]):
 		limit = crawl.ByStore
+	case position > 0:
+		limit = crawl.ByAddress
 	case c.Recovering && (limit == "" || limit == crawl.ByPoliteness || limit.IsShare()):
 		limit = crawl.ByRecovery
 	}
 	standing := api.Standing{Demand: planned.GetDemand(), Share: planned.GetShare(), InUse: planned.GetInUse(), Limit: limit}
-	if limit == crawl.ByHost {
+	switch limit {
+	case crawl.ByHost:
 		standing.WaitingFor = planned.GetWaitingFor()
+	case crawl.ByAddress:
+		standing.Position = int(position)
 	}
 	return standing
 }

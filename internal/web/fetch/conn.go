@@ -25,6 +25,7 @@ type conn struct {
 	stream  net.Conn        // what HTTP is spoken over: the socket, or TLS on it
 	socket  net.Conn        // beneath TLS
 	raw     syscall.RawConn // nil if socket is not the system's
+	stamped *stampedSocket  // nil unless the system tells when socket's bytes arrive
 	line    line
 	ip      netip.Addr
 	proxied bool

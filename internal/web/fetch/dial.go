@@ -120,7 +120,7 @@ func (d *dialer) connectOnce(ctx context.Context, to line, secure handshake, rel
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errConnect, err)
 	}
-	c := &conn{stream: socket, socket: socket, line: to, proxied: d.proxy != nil, releaseHeavy: releaseHeavy}
+	c := &conn{socket: socket, line: to, proxied: d.proxy != nil, releaseHeavy: releaseHeavy}
 	c.discardOnClose(true)
 	if address, ok := socket.RemoteAddr().(*net.TCPAddr); ok && d.proxy == nil {
 		c.ip = address.AddrPort().Addr().Unmap()
@@ -128,6 +128,8 @@ func (d *dialer) connectOnce(ctx context.Context, to line, secure handshake, rel
 	if system, ok := socket.(syscall.Conn); ok {
 		c.raw, _ = system.SyscallConn() // Without it, a stale connection merely costs a try.
 	}
+	c.stamped = stamp(socket, c.raw)
+	c.stream = c.source()
 	if isHTTPS(to.origin) {
 		if err := secure(ctx, c, host); err != nil {
 			c.close()

@@ -96,7 +96,7 @@ func (d *dialer) secureLegacy13(ctx context.Context, c *conn, host string) error
 }
 
 func (d *dialer) secureScreened(ctx context.Context, c *conn, config *ztls.Config, tls13 *screen13) (err error) {
-	records := &recordReader{Conn: c.socket, limit: maxHandshakeBytes}
+	records := &recordReader{Conn: c.source(), limit: maxHandshakeBytes}
 	if c.releaseHeavy != nil {
 		records.limit = maxBufferBytes
 	} else {

@@ -72,7 +72,7 @@ func (d *dialer) connectHeavy(ctx context.Context, to line, secure handshake) (*
 
 // secure puts TLS on a new connection. It fails with errHeavy if that would be heavy, and may not be.
 func (d *dialer) secure(ctx context.Context, c *conn, host string) error {
-	config, records := d.tls.Clone(), &recordReader{Conn: c.socket}
+	config, records := d.tls.Clone(), &recordReader{Conn: c.source()}
 	eitherProtocol := c.line
 	eitherProtocol.offersHTTP2 = false
 	config.ServerName, config.ClientSessionCache = host, sessions{d.sessions, eitherProtocol}

@@ -661,12 +661,13 @@ func (*StandingsRequest) Descriptor() ([]byte, []int) {
 // StandingsReply is what the leader's last plan means for status and placement.
 type StandingsReply struct {
 	state         protoimpl.MessageState     `protogen:"open.v1"`
-	Crawls        []*Standing                `protobuf:"bytes,3,rep,name=crawls,proto3" json:"crawls,omitempty"`                                                                                                    // A map would cost several times as much to send.
-	Loads         map[string]float64         `protobuf:"bytes,2,rep,name=loads,proto3" json:"loads,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`                          // by lease; about 1 for a worker that is full
-	StoreFull     map[string]bool            `protobuf:"bytes,10,rep,name=store_full,json=storeFull,proto3" json:"store_full,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // the leases whose uploads find no room
-	Workers       map[string]*WorkerStanding `protobuf:"bytes,20,rep,name=workers,proto3" json:"workers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`                       // by lease
-	Starts        []*Start                   `protobuf:"bytes,21,rep,name=starts,proto3" json:"starts,omitempty"`                                                                                                   // of the last few seconds
-	Renderers     []*wire.RendererReport     `protobuf:"bytes,30,rep,name=renderers,proto3" json:"renderers,omitempty"`                                                                                             // those that are live, by name
+	Crawls        []*Standing                `protobuf:"bytes,3,rep,name=crawls,proto3" json:"crawls,omitempty"`                                                                                                          // A map would cost several times as much to send.
+	Loads         map[string]float64         `protobuf:"bytes,2,rep,name=loads,proto3" json:"loads,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`                                // by lease; about 1 for a worker that is full
+	StoreFull     map[string]bool            `protobuf:"bytes,10,rep,name=store_full,json=storeFull,proto3" json:"store_full,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`       // the leases whose uploads find no room
+	Workers       map[string]*WorkerStanding `protobuf:"bytes,20,rep,name=workers,proto3" json:"workers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`                             // by lease
+	Starts        []*Start                   `protobuf:"bytes,21,rep,name=starts,proto3" json:"starts,omitempty"`                                                                                                         // of the last few seconds
+	AtAddresses   map[string]int32           `protobuf:"bytes,22,rep,name=at_addresses,json=atAddresses,proto3" json:"at_addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by crawl: its place among those that wait for a first turn at its address
+	Renderers     []*wire.RendererReport     `protobuf:"bytes,30,rep,name=renderers,proto3" json:"renderers,omitempty"`                                                                                                   // those that are live, by name
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -732,6 +733,13 @@ func (x *StandingsReply) GetWorkers() map[string]*WorkerStanding {
 func (x *StandingsReply) GetStarts() []*Start {
 	if x != nil {
 		return x.Starts
+	}
+	return nil
+}
+
+func (x *StandingsReply) GetAtAddresses() map[string]int32 {
+	if x != nil {
+		return x.AtAddresses
 	}
 	return nil
 }
@@ -1235,7 +1243,7 @@ const file_rpc_services_proto_rawDesc = "" +
 	"\aleft_ms\x18\x01 \x01(\x03R\x06leftMs\"\x10\n" +
 	"\x0eCollectRequest\"\x0e\n" +
 	"\fCollectReply\"\x12\n" +
-	"\x10StandingsRequest\"\xbc\x04\n" +
+	"\x10StandingsRequest\"\xcb\x05\n" +
 	"\x0eStandingsReply\x12+\n" +
 	"\x06crawls\x18\x03 \x03(\v2\x13.fairshare.StandingR\x06crawls\x12:\n" +
 	"\x05loads\x18\x02 \x03(\v2$.fairshare.StandingsReply.LoadsEntryR\x05loads\x12G\n" +
@@ -1243,7 +1251,8 @@ const file_rpc_services_proto_rawDesc = "" +
 	"store_full\x18\n" +
 	" \x03(\v2(.fairshare.StandingsReply.StoreFullEntryR\tstoreFull\x12@\n" +
 	"\aworkers\x18\x14 \x03(\v2&.fairshare.StandingsReply.WorkersEntryR\aworkers\x12(\n" +
-	"\x06starts\x18\x15 \x03(\v2\x10.fairshare.StartR\x06starts\x127\n" +
+	"\x06starts\x18\x15 \x03(\v2\x10.fairshare.StartR\x06starts\x12M\n" +
+	"\fat_addresses\x18\x16 \x03(\v2*.fairshare.StandingsReply.AtAddressesEntryR\vatAddresses\x127\n" +
 	"\trenderers\x18\x1e \x03(\v2\x19.fairshare.RendererReportR\trenderers\x1a8\n" +
 	"\n" +
 	"LoadsEntry\x12\x10\n" +
@@ -1254,7 +1263,10 @@ const file_rpc_services_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\x1aU\n" +
 	"\fWorkersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
-	"\x05value\x18\x02 \x01(\v2\x19.fairshare.WorkerStandingR\x05value:\x028\x01J\x04\b\x01\x10\x02\"\xb3\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.fairshare.WorkerStandingR\x05value:\x028\x01\x1a>\n" +
+	"\x10AtAddressesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01J\x04\b\x01\x10\x02\"\xb3\x01\n" +
 	"\x0eWorkerStanding\x12\x15\n" +
 	"\x06in_use\x18\x01 \x01(\x01R\x05inUse\x12\x19\n" +
 	"\bcpu_load\x18\x02 \x01(\x01R\acpuLoad\x12\x1f\n" +
@@ -1357,7 +1369,7 @@ func file_rpc_services_proto_rawDescGZIP() []byte {
 	return file_rpc_services_proto_rawDescData
 }
 
-var file_rpc_services_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_rpc_services_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_rpc_services_proto_goTypes = []any{
 	(*AwaitVisitRequest)(nil),       // 0: fairshare.AwaitVisitRequest
 	(*AwaitVisitReply)(nil),         // 1: fairshare.AwaitVisitReply
@@ -1385,58 +1397,59 @@ var file_rpc_services_proto_goTypes = []any{
 	nil,                             // 23: fairshare.StandingsReply.LoadsEntry
 	nil,                             // 24: fairshare.StandingsReply.StoreFullEntry
 	nil,                             // 25: fairshare.StandingsReply.WorkersEntry
-	nil,                             // 26: fairshare.RelayRequest.HeaderEntry
-	(*wire.RendererReport)(nil),     // 27: fairshare.RendererReport
-	(*wire.RenewRequest)(nil),       // 28: fairshare.RenewRequest
-	(*wire.BeatRequest)(nil),        // 29: fairshare.BeatRequest
-	(*wire.LeaveRequest)(nil),       // 30: fairshare.LeaveRequest
-	(*wire.WatchRequest)(nil),       // 31: fairshare.WatchRequest
-	(*wire.CommitRequest)(nil),      // 32: fairshare.CommitRequest
-	(*wire.HolderRequest)(nil),      // 33: fairshare.HolderRequest
-	(*wire.AccuseRequest)(nil),      // 34: fairshare.AccuseRequest
-	(*wire.SealRequest)(nil),        // 35: fairshare.SealRequest
-	(*wire.SettleRequest)(nil),      // 36: fairshare.SettleRequest
-	(*wire.IdentifyRequest)(nil),    // 37: fairshare.IdentifyRequest
-	(*wire.HoldRequest)(nil),        // 38: fairshare.HoldRequest
-	(*wire.ManifestRequest)(nil),    // 39: fairshare.ManifestRequest
-	(*wire.CollectionRequest)(nil),  // 40: fairshare.CollectionRequest
-	(*wire.Recollections)(nil),      // 41: fairshare.Recollections
-	(*wire.Usage)(nil),              // 42: fairshare.Usage
-	(*wire.GateRequest)(nil),        // 43: fairshare.GateRequest
-	(*wire.WorkRequest)(nil),        // 44: fairshare.WorkRequest
-	(*wire.SearchWorkRequest)(nil),  // 45: fairshare.SearchWorkRequest
-	(*wire.ExchangeRequest)(nil),    // 46: fairshare.ExchangeRequest
-	(*wire.CopyRequest)(nil),        // 47: fairshare.CopyRequest
-	(*wire.ReadCopyRequest)(nil),    // 48: fairshare.ReadCopyRequest
-	(*wire.PartReport)(nil),         // 49: fairshare.PartReport
-	(*wire.RenderJob)(nil),          // 50: fairshare.RenderJob
-	(*wire.ProfileRequest)(nil),     // 51: fairshare.ProfileRequest
-	(*wire.PreviewRequest)(nil),     // 52: fairshare.PreviewRequest
-	(*wire.RenewReply)(nil),         // 53: fairshare.RenewReply
-	(*wire.BeatReply)(nil),          // 54: fairshare.BeatReply
-	(*wire.LeaveReply)(nil),         // 55: fairshare.LeaveReply
-	(*wire.WatchReply)(nil),         // 56: fairshare.WatchReply
-	(*wire.CommitReply)(nil),        // 57: fairshare.CommitReply
-	(*wire.HolderReply)(nil),        // 58: fairshare.HolderReply
-	(*wire.AccuseReply)(nil),        // 59: fairshare.AccuseReply
-	(*wire.SealReply)(nil),          // 60: fairshare.SealReply
-	(*wire.SettleReply)(nil),        // 61: fairshare.SettleReply
-	(*wire.IdentifyReply)(nil),      // 62: fairshare.IdentifyReply
-	(*wire.HoldReply)(nil),          // 63: fairshare.HoldReply
-	(*wire.AnnounceReply)(nil),      // 64: fairshare.AnnounceReply
-	(*wire.Manifest)(nil),           // 65: fairshare.Manifest
-	(*wire.CollectionManifest)(nil), // 66: fairshare.CollectionManifest
-	(*wire.Grants)(nil),             // 67: fairshare.Grants
-	(*wire.GateReply)(nil),          // 68: fairshare.GateReply
-	(*wire.WorkReply)(nil),          // 69: fairshare.WorkReply
-	(*wire.SearchWorkReply)(nil),    // 70: fairshare.SearchWorkReply
-	(*wire.ExchangeReply)(nil),      // 71: fairshare.ExchangeReply
-	(*wire.CopyReply)(nil),          // 72: fairshare.CopyReply
-	(*wire.ReadCopyReply)(nil),      // 73: fairshare.ReadCopyReply
-	(*wire.PartAnswer)(nil),         // 74: fairshare.PartAnswer
-	(*wire.RenderReply)(nil),        // 75: fairshare.RenderReply
-	(*wire.ProfileReply)(nil),       // 76: fairshare.ProfileReply
-	(*wire.PreviewReply)(nil),       // 77: fairshare.PreviewReply
+	nil,                             // 26: fairshare.StandingsReply.AtAddressesEntry
+	nil,                             // 27: fairshare.RelayRequest.HeaderEntry
+	(*wire.RendererReport)(nil),     // 28: fairshare.RendererReport
+	(*wire.RenewRequest)(nil),       // 29: fairshare.RenewRequest
+	(*wire.BeatRequest)(nil),        // 30: fairshare.BeatRequest
+	(*wire.LeaveRequest)(nil),       // 31: fairshare.LeaveRequest
+	(*wire.WatchRequest)(nil),       // 32: fairshare.WatchRequest
+	(*wire.CommitRequest)(nil),      // 33: fairshare.CommitRequest
+	(*wire.HolderRequest)(nil),      // 34: fairshare.HolderRequest
+	(*wire.AccuseRequest)(nil),      // 35: fairshare.AccuseRequest
+	(*wire.SealRequest)(nil),        // 36: fairshare.SealRequest
+	(*wire.SettleRequest)(nil),      // 37: fairshare.SettleRequest
+	(*wire.IdentifyRequest)(nil),    // 38: fairshare.IdentifyRequest
+	(*wire.HoldRequest)(nil),        // 39: fairshare.HoldRequest
+	(*wire.ManifestRequest)(nil),    // 40: fairshare.ManifestRequest
+	(*wire.CollectionRequest)(nil),  // 41: fairshare.CollectionRequest
+	(*wire.Recollections)(nil),      // 42: fairshare.Recollections
+	(*wire.Usage)(nil),              // 43: fairshare.Usage
+	(*wire.GateRequest)(nil),        // 44: fairshare.GateRequest
+	(*wire.WorkRequest)(nil),        // 45: fairshare.WorkRequest
+	(*wire.SearchWorkRequest)(nil),  // 46: fairshare.SearchWorkRequest
+	(*wire.ExchangeRequest)(nil),    // 47: fairshare.ExchangeRequest
+	(*wire.CopyRequest)(nil),        // 48: fairshare.CopyRequest
+	(*wire.ReadCopyRequest)(nil),    // 49: fairshare.ReadCopyRequest
+	(*wire.PartReport)(nil),         // 50: fairshare.PartReport
+	(*wire.RenderJob)(nil),          // 51: fairshare.RenderJob
+	(*wire.ProfileRequest)(nil),     // 52: fairshare.ProfileRequest
+	(*wire.PreviewRequest)(nil),     // 53: fairshare.PreviewRequest
+	(*wire.RenewReply)(nil),         // 54: fairshare.RenewReply
+	(*wire.BeatReply)(nil),          // 55: fairshare.BeatReply
+	(*wire.LeaveReply)(nil),         // 56: fairshare.LeaveReply
+	(*wire.WatchReply)(nil),         // 57: fairshare.WatchReply
+	(*wire.CommitReply)(nil),        // 58: fairshare.CommitReply
+	(*wire.HolderReply)(nil),        // 59: fairshare.HolderReply
+	(*wire.AccuseReply)(nil),        // 60: fairshare.AccuseReply
+	(*wire.SealReply)(nil),          // 61: fairshare.SealReply
+	(*wire.SettleReply)(nil),        // 62: fairshare.SettleReply
+	(*wire.IdentifyReply)(nil),      // 63: fairshare.IdentifyReply
+	(*wire.HoldReply)(nil),          // 64: fairshare.HoldReply
+	(*wire.AnnounceReply)(nil),      // 65: fairshare.AnnounceReply
+	(*wire.Manifest)(nil),           // 66: fairshare.Manifest
+	(*wire.CollectionManifest)(nil), // 67: fairshare.CollectionManifest
+	(*wire.Grants)(nil),             // 68: fairshare.Grants
+	(*wire.GateReply)(nil),          // 69: fairshare.GateReply
+	(*wire.WorkReply)(nil),          // 70: fairshare.WorkReply
+	(*wire.SearchWorkReply)(nil),    // 71: fairshare.SearchWorkReply
+	(*wire.ExchangeReply)(nil),      // 72: fairshare.ExchangeReply
+	(*wire.CopyReply)(nil),          // 73: fairshare.CopyReply
+	(*wire.ReadCopyReply)(nil),      // 74: fairshare.ReadCopyReply
+	(*wire.PartAnswer)(nil),         // 75: fairshare.PartAnswer
+	(*wire.RenderReply)(nil),        // 76: fairshare.RenderReply
+	(*wire.ProfileReply)(nil),       // 77: fairshare.ProfileReply
+	(*wire.PreviewReply)(nil),       // 78: fairshare.PreviewReply
 }
 var file_rpc_services_proto_depIdxs = []int32{
 	18, // 0: fairshare.StandingsReply.crawls:type_name -> fairshare.Standing
@@ -1444,94 +1457,95 @@ var file_rpc_services_proto_depIdxs = []int32{
 	24, // 2: fairshare.StandingsReply.store_full:type_name -> fairshare.StandingsReply.StoreFullEntry
 	25, // 3: fairshare.StandingsReply.workers:type_name -> fairshare.StandingsReply.WorkersEntry
 	17, // 4: fairshare.StandingsReply.starts:type_name -> fairshare.Start
-	27, // 5: fairshare.StandingsReply.renderers:type_name -> fairshare.RendererReport
-	26, // 6: fairshare.RelayRequest.header:type_name -> fairshare.RelayRequest.HeaderEntry
-	16, // 7: fairshare.StandingsReply.WorkersEntry.value:type_name -> fairshare.WorkerStanding
-	28, // 8: fairshare.Ledger.Renew:input_type -> fairshare.RenewRequest
-	29, // 9: fairshare.Ledger.Beat:input_type -> fairshare.BeatRequest
-	19, // 10: fairshare.Ledger.Quiet:input_type -> fairshare.QuietRequest
-	30, // 11: fairshare.Ledger.Leave:input_type -> fairshare.LeaveRequest
-	31, // 12: fairshare.Ledger.Watch:input_type -> fairshare.WatchRequest
-	32, // 13: fairshare.Ledger.Commit:input_type -> fairshare.CommitRequest
-	33, // 14: fairshare.Ledger.Holder:input_type -> fairshare.HolderRequest
-	34, // 15: fairshare.Ledger.Accuse:input_type -> fairshare.AccuseRequest
-	35, // 16: fairshare.Ledger.Seal:input_type -> fairshare.SealRequest
-	36, // 17: fairshare.Ledger.Settle:input_type -> fairshare.SettleRequest
-	37, // 18: fairshare.Ledger.Identify:input_type -> fairshare.IdentifyRequest
-	38, // 19: fairshare.Ledger.Hold:input_type -> fairshare.HoldRequest
-	27, // 20: fairshare.Ledger.Announce:input_type -> fairshare.RendererReport
-	39, // 21: fairshare.Ledger.Locate:input_type -> fairshare.ManifestRequest
-	40, // 22: fairshare.Ledger.LocateCollection:input_type -> fairshare.CollectionRequest
-	12, // 23: fairshare.Ledger.Collect:input_type -> fairshare.CollectRequest
-	8,  // 24: fairshare.Witness.Doubt:input_type -> fairshare.DoubtRequest
-	10, // 25: fairshare.Witness.Lease:input_type -> fairshare.LeaseLeftRequest
-	41, // 26: fairshare.Witness.Recall:input_type -> fairshare.Recollections
-	42, // 27: fairshare.Leader.Report:input_type -> fairshare.Usage
-	43, // 28: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
-	6,  // 29: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
-	38, // 30: fairshare.Leader.Hold:input_type -> fairshare.HoldRequest
-	27, // 31: fairshare.Leader.Announce:input_type -> fairshare.RendererReport
-	44, // 32: fairshare.Leader.Work:input_type -> fairshare.WorkRequest
-	45, // 33: fairshare.Leader.SearchWork:input_type -> fairshare.SearchWorkRequest
-	14, // 34: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
-	4,  // 35: fairshare.Leader.AwaitPolicy:input_type -> fairshare.AwaitPolicyRequest
-	46, // 36: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
-	0,  // 37: fairshare.Lender.AwaitVisit:input_type -> fairshare.AwaitVisitRequest
-	2,  // 38: fairshare.Lender.AwaitOrders:input_type -> fairshare.AwaitOrdersRequest
-	47, // 39: fairshare.Lender.Copy:input_type -> fairshare.CopyRequest
-	48, // 40: fairshare.Lender.ReadCopy:input_type -> fairshare.ReadCopyRequest
-	49, // 41: fairshare.Lender.Adopt:input_type -> fairshare.PartReport
-	29, // 42: fairshare.Juror.Vouch:input_type -> fairshare.BeatRequest
-	19, // 43: fairshare.Juror.Unvouched:input_type -> fairshare.QuietRequest
-	50, // 44: fairshare.Renderer.Render:input_type -> fairshare.RenderJob
-	51, // 45: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
-	52, // 46: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
-	21, // 47: fairshare.Courier.Relay:input_type -> fairshare.RelayRequest
-	53, // 48: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
-	54, // 49: fairshare.Ledger.Beat:output_type -> fairshare.BeatReply
-	20, // 50: fairshare.Ledger.Quiet:output_type -> fairshare.QuietReply
-	55, // 51: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
-	56, // 52: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
-	57, // 53: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
-	58, // 54: fairshare.Ledger.Holder:output_type -> fairshare.HolderReply
-	59, // 55: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
-	60, // 56: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
-	61, // 57: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
-	62, // 58: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
-	63, // 59: fairshare.Ledger.Hold:output_type -> fairshare.HoldReply
-	64, // 60: fairshare.Ledger.Announce:output_type -> fairshare.AnnounceReply
-	65, // 61: fairshare.Ledger.Locate:output_type -> fairshare.Manifest
-	66, // 62: fairshare.Ledger.LocateCollection:output_type -> fairshare.CollectionManifest
-	13, // 63: fairshare.Ledger.Collect:output_type -> fairshare.CollectReply
-	9,  // 64: fairshare.Witness.Doubt:output_type -> fairshare.DoubtReply
-	11, // 65: fairshare.Witness.Lease:output_type -> fairshare.LeaseLeftReply
-	41, // 66: fairshare.Witness.Recall:output_type -> fairshare.Recollections
-	67, // 67: fairshare.Leader.Report:output_type -> fairshare.Grants
-	68, // 68: fairshare.Leader.Gate:output_type -> fairshare.GateReply
-	7,  // 69: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
-	63, // 70: fairshare.Leader.Hold:output_type -> fairshare.HoldReply
-	64, // 71: fairshare.Leader.Announce:output_type -> fairshare.AnnounceReply
-	69, // 72: fairshare.Leader.Work:output_type -> fairshare.WorkReply
-	70, // 73: fairshare.Leader.SearchWork:output_type -> fairshare.SearchWorkReply
-	15, // 74: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
-	5,  // 75: fairshare.Leader.AwaitPolicy:output_type -> fairshare.AwaitPolicyReply
-	71, // 76: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
-	1,  // 77: fairshare.Lender.AwaitVisit:output_type -> fairshare.AwaitVisitReply
-	3,  // 78: fairshare.Lender.AwaitOrders:output_type -> fairshare.AwaitOrdersReply
-	72, // 79: fairshare.Lender.Copy:output_type -> fairshare.CopyReply
-	73, // 80: fairshare.Lender.ReadCopy:output_type -> fairshare.ReadCopyReply
-	74, // 81: fairshare.Lender.Adopt:output_type -> fairshare.PartAnswer
-	54, // 82: fairshare.Juror.Vouch:output_type -> fairshare.BeatReply
-	20, // 83: fairshare.Juror.Unvouched:output_type -> fairshare.QuietReply
-	75, // 84: fairshare.Renderer.Render:output_type -> fairshare.RenderReply
-	76, // 85: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
-	77, // 86: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
-	22, // 87: fairshare.Courier.Relay:output_type -> fairshare.RelayReply
-	48, // [48:88] is the sub-list for method output_type
-	8,  // [8:48] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	26, // 5: fairshare.StandingsReply.at_addresses:type_name -> fairshare.StandingsReply.AtAddressesEntry
+	28, // 6: fairshare.StandingsReply.renderers:type_name -> fairshare.RendererReport
+	27, // 7: fairshare.RelayRequest.header:type_name -> fairshare.RelayRequest.HeaderEntry
+	16, // 8: fairshare.StandingsReply.WorkersEntry.value:type_name -> fairshare.WorkerStanding
+	29, // 9: fairshare.Ledger.Renew:input_type -> fairshare.RenewRequest
+	30, // 10: fairshare.Ledger.Beat:input_type -> fairshare.BeatRequest
+	19, // 11: fairshare.Ledger.Quiet:input_type -> fairshare.QuietRequest
+	31, // 12: fairshare.Ledger.Leave:input_type -> fairshare.LeaveRequest
+	32, // 13: fairshare.Ledger.Watch:input_type -> fairshare.WatchRequest
+	33, // 14: fairshare.Ledger.Commit:input_type -> fairshare.CommitRequest
+	34, // 15: fairshare.Ledger.Holder:input_type -> fairshare.HolderRequest
+	35, // 16: fairshare.Ledger.Accuse:input_type -> fairshare.AccuseRequest
+	36, // 17: fairshare.Ledger.Seal:input_type -> fairshare.SealRequest
+	37, // 18: fairshare.Ledger.Settle:input_type -> fairshare.SettleRequest
+	38, // 19: fairshare.Ledger.Identify:input_type -> fairshare.IdentifyRequest
+	39, // 20: fairshare.Ledger.Hold:input_type -> fairshare.HoldRequest
+	28, // 21: fairshare.Ledger.Announce:input_type -> fairshare.RendererReport
+	40, // 22: fairshare.Ledger.Locate:input_type -> fairshare.ManifestRequest
+	41, // 23: fairshare.Ledger.LocateCollection:input_type -> fairshare.CollectionRequest
+	12, // 24: fairshare.Ledger.Collect:input_type -> fairshare.CollectRequest
+	8,  // 25: fairshare.Witness.Doubt:input_type -> fairshare.DoubtRequest
+	10, // 26: fairshare.Witness.Lease:input_type -> fairshare.LeaseLeftRequest
+	42, // 27: fairshare.Witness.Recall:input_type -> fairshare.Recollections
+	43, // 28: fairshare.Leader.Report:input_type -> fairshare.Usage
+	44, // 29: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
+	6,  // 30: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
+	39, // 31: fairshare.Leader.Hold:input_type -> fairshare.HoldRequest
+	28, // 32: fairshare.Leader.Announce:input_type -> fairshare.RendererReport
+	45, // 33: fairshare.Leader.Work:input_type -> fairshare.WorkRequest
+	46, // 34: fairshare.Leader.SearchWork:input_type -> fairshare.SearchWorkRequest
+	14, // 35: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
+	4,  // 36: fairshare.Leader.AwaitPolicy:input_type -> fairshare.AwaitPolicyRequest
+	47, // 37: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
+	0,  // 38: fairshare.Lender.AwaitVisit:input_type -> fairshare.AwaitVisitRequest
+	2,  // 39: fairshare.Lender.AwaitOrders:input_type -> fairshare.AwaitOrdersRequest
+	48, // 40: fairshare.Lender.Copy:input_type -> fairshare.CopyRequest
+	49, // 41: fairshare.Lender.ReadCopy:input_type -> fairshare.ReadCopyRequest
+	50, // 42: fairshare.Lender.Adopt:input_type -> fairshare.PartReport
+	30, // 43: fairshare.Juror.Vouch:input_type -> fairshare.BeatRequest
+	19, // 44: fairshare.Juror.Unvouched:input_type -> fairshare.QuietRequest
+	51, // 45: fairshare.Renderer.Render:input_type -> fairshare.RenderJob
+	52, // 46: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
+	53, // 47: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
+	21, // 48: fairshare.Courier.Relay:input_type -> fairshare.RelayRequest
+	54, // 49: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
+	55, // 50: fairshare.Ledger.Beat:output_type -> fairshare.BeatReply
+	20, // 51: fairshare.Ledger.Quiet:output_type -> fairshare.QuietReply
+	56, // 52: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
+	57, // 53: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
+	58, // 54: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
+	59, // 55: fairshare.Ledger.Holder:output_type -> fairshare.HolderReply
+	60, // 56: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
+	61, // 57: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
+	62, // 58: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
+	63, // 59: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
+	64, // 60: fairshare.Ledger.Hold:output_type -> fairshare.HoldReply
+	65, // 61: fairshare.Ledger.Announce:output_type -> fairshare.AnnounceReply
+	66, // 62: fairshare.Ledger.Locate:output_type -> fairshare.Manifest
+	67, // 63: fairshare.Ledger.LocateCollection:output_type -> fairshare.CollectionManifest
+	13, // 64: fairshare.Ledger.Collect:output_type -> fairshare.CollectReply
+	9,  // 65: fairshare.Witness.Doubt:output_type -> fairshare.DoubtReply
+	11, // 66: fairshare.Witness.Lease:output_type -> fairshare.LeaseLeftReply
+	42, // 67: fairshare.Witness.Recall:output_type -> fairshare.Recollections
+	68, // 68: fairshare.Leader.Report:output_type -> fairshare.Grants
+	69, // 69: fairshare.Leader.Gate:output_type -> fairshare.GateReply
+	7,  // 70: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
+	64, // 71: fairshare.Leader.Hold:output_type -> fairshare.HoldReply
+	65, // 72: fairshare.Leader.Announce:output_type -> fairshare.AnnounceReply
+	70, // 73: fairshare.Leader.Work:output_type -> fairshare.WorkReply
+	71, // 74: fairshare.Leader.SearchWork:output_type -> fairshare.SearchWorkReply
+	15, // 75: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
+	5,  // 76: fairshare.Leader.AwaitPolicy:output_type -> fairshare.AwaitPolicyReply
+	72, // 77: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
+	1,  // 78: fairshare.Lender.AwaitVisit:output_type -> fairshare.AwaitVisitReply
+	3,  // 79: fairshare.Lender.AwaitOrders:output_type -> fairshare.AwaitOrdersReply
+	73, // 80: fairshare.Lender.Copy:output_type -> fairshare.CopyReply
+	74, // 81: fairshare.Lender.ReadCopy:output_type -> fairshare.ReadCopyReply
+	75, // 82: fairshare.Lender.Adopt:output_type -> fairshare.PartAnswer
+	55, // 83: fairshare.Juror.Vouch:output_type -> fairshare.BeatReply
+	20, // 84: fairshare.Juror.Unvouched:output_type -> fairshare.QuietReply
+	76, // 85: fairshare.Renderer.Render:output_type -> fairshare.RenderReply
+	77, // 86: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
+	78, // 87: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
+	22, // 88: fairshare.Courier.Relay:output_type -> fairshare.RelayReply
+	49, // [49:89] is the sub-list for method output_type
+	9,  // [9:49] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_rpc_services_proto_init() }
@@ -1545,7 +1559,7 @@ func file_rpc_services_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rpc_services_proto_rawDesc), len(file_rpc_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   8,
 		},

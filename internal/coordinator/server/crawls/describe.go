@@ -135,6 +135,9 @@ func whyNotFaster(c api.Crawl) string {
 			"A higher weight would only take slots from your other crawls.", c.Standing.Demand, c.Standing.Share)
 	case crawl.ByPoliteness:
 		return "Politeness: its hosts get their rest between requests, and other crawls get their turn at them."
+	case crawl.ByAddress:
+		return fmt.Sprintf("It is number %d in the line for its site's address. Many crawls want sites at that address, "+
+			"and share its connections. Those grow by one a second while the server keeps up.", c.Standing.Position)
 	case crawl.ByHost:
 		said := "It waits for a host that fails or does not answer, and asks it again from time to time. Its URLs are kept until host_patience_s is over."
 		if c.Standing.WaitingFor != "" {

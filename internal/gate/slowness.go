@@ -1,0 +1,161 @@
+package gate
+
+// This file notices that a server takes twice as long as usual. It compares each site only with itself, and each kind of
+// answer only with its own. Even one needless halving costs crawls their shares, so the slowness must last, and most answers must show it.
+
+import (
+	"maps"
+	"time"
+)
+
+const (
+	// What is usual is known after so many answers, not counting the first. That is often a front page from a cache.
+	usualAfter = 3
+	// usualMemory is how soon a lasting change becomes what is usual.
+	usualMemory = 3 * time.Minute
+
+	// Answers are judged in rounds of at least so long and so many. A single stall makes only one or two of them slow.
+	roundLasts, roundAnswers = time.Second, 6
+	// A verdict needs at least so long and so many after the first slow round.
+	slowFor, slowAnswers = 4 * time.Second, 16
+	// checkFor is the least time after a halving at which it is judged.
+	checkFor = 5 * time.Second
+	// futileFor is how long a halving that did not help is not repeated.
+	futileFor = 10 * time.Minute
+)
+
+// usual is how long a site takes for one kind of answer.
+type usual struct {
+	took    float64
+	answers int // including the first
+	at      instant
+}
+
+type usuals [answerKinds]usual
+
+func (u *usual) isKnown() bool { return u.answers > usualAfter }
+
+// learn keeps the mean of all answers so far, which fades with time. So a thousand answers a second do not wipe it out.
+func (u *usual) learn(now instant, took float64) {
+	if u.answers > 0 {
+		fading := min(float64(now-u.at)/float64(usualMemory), 1.0/8)
+		u.took += (took - u.took) * max(1/float64(u.answers), fading)
+	}
+	u.answers, u.at = u.answers+1, now
+}
+
+type slownessPhase int
+
+const (
+	calm       slownessPhase = iota
+	suspecting               // a round was slow, and none has been well since
+	checking                 // whether the halving has made the answers quicker
+)
+
+// slowness follows how a server's answers compare with what is usual for their sites.
+type slowness struct {
+	phase slownessPhase
+	since instant
+	heard scores // in this phase, unless it is calm
+
+	round      score
+	roundBegan instant
+
+	verdict   verdict // that is being checked
+	nextAfter instant // no new suspicion begins before
+
+	futileUntil instant            // for the whole server
+	futileAlone map[string]instant // by tenant
+}
+
+// isLearning reports whether answers may change what is usual. Otherwise slowness would hide itself.
+func (s *slowness) isLearning(now instant) bool { return s.phase == calm || now >= s.since+holdOff }
+
+// hear takes in an answer that exceeded what is usual by so much.
+func (s *slowness) hear(now instant, a answer, excess float64) verdict {
+	if s.phase != calm && now >= s.since+holdOff { // Too few answers have come to tell.
+		s.enter(now, calm)
+	}
+	if s.phase == checking {
+		return s.check(now, a, excess)
+	}
+	if now < max(s.nextAfter, s.futileUntil, s.futileAlone[a.tenant]) {
+		return verdict{}
+	}
+	if s.round.answers == 0 || now >= s.roundBegan+holdOff {
+		s.round, s.roundBegan = score{}, now
+	}
+	if s.round.add(excess); s.phase == suspecting {
+		s.heard.add(a.tenant, excess)
+	}
+	if s.round.answers < roundAnswers || now < s.roundBegan+roundLasts {
+		return verdict{}
+	}
+	return s.endRound(now)
+}
+
+func (s *slowness) enter(now instant, phase slownessPhase) {
+	s.phase, s.since, s.heard, s.round = phase, now, scores{}, score{}
+}
+
+func (s *slowness) endRound(now instant) verdict {
+	round := s.round
+	s.round = score{}
+	switch {
+	case s.phase == calm && round.hasDoubled():
+		s.enter(now, suspecting)
+		return verdict{do: pauseGrowth}
+	case s.phase == calm:
+		return verdict{}
+	case round.mean() < clearly:
+	case now < s.since+slowFor || s.heard.answers < slowAnswers:
+		return verdict{do: pauseGrowth}
+	case s.heard.hasDoubled():
+		v := verdict{do: narrow, reason: Slow, excess: s.heard.mean()}
+		if worst := s.heard.worst(0); s.heard.without(worst).mean() < clearly {
+			v.alone, v.tenant, v.excess = true, worst, s.heard.byTenant[worst].mean()
+		}
+		return v
+	}
+	s.enter(now, calm)
+	return verdict{}
+}
+
+// narrowed is told what has been made of its verdict.
+func (s *slowness) narrowed(now instant, v verdict) {
+	s.enter(now, checking)
+	if s.verdict = v; !v.alone {
+		s.nextAfter = now + holdOff
+	}
+}
+
+// halved is told of a halving that had another reason. The answers before it say nothing of the new width.
+func (s *slowness) halved(now instant) {
+	s.enter(now, calm)
+	s.nextAfter = max(s.nextAfter, now+halveEvery)
+}
+
+func (s *slowness) check(now instant, a answer, excess float64) verdict {
+	v := s.verdict
+	if a.sentAt < s.since+halveEvery || v.alone && a.tenant != v.tenant {
+		return verdict{}
+	}
+	if s.heard.add(a.tenant, excess); now < s.since+checkFor || s.heard.answers < slowAnswers {
+		return verdict{}
+	}
+	after := s.heard.mean()
+	if s.enter(now, calm); after < v.excess-clearly {
+		return verdict{}
+	}
+	if v.alone {
+		if s.futileAlone == nil {
+			s.futileAlone = map[string]instant{}
+		}
+		maps.DeleteFunc(s.futileAlone, func(_ string, until instant) bool { return until <= now })
+		s.futileAlone[v.tenant] = now + futileFor
+	} else {
+		s.futileUntil = now + futileFor
+	}
+	v.do, v.reason, v.excess = report, DidNotHelp, after
+	return v
+}
