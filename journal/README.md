@@ -319,6 +319,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 453 | [The independent checks of format 15](453-the-checks-of-format-15.md) |
 | 460 | [The imports of one list are withheld together](460-withholding-a-list.md) |
 | 461 | [Labels for borrowed answers](461-labels-for-borrowed-answers.md) |
+| 470 | [Judging a server by its times](470-judging-a-server-by-its-times.md) |
 | 475 | [Dial during the rest](475-dial-during-the-rest.md) |
 | 476 | [Turns for far workers](476-turns-for-far-workers.md) |
 | 480 | [A crawl may take what its weight is worth](480-what-a-weight-is-worth.md) |

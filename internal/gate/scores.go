@@ -78,15 +78,22 @@ func (t *scores) add(tenant string, excess float64) {
 	t.score.add(excess)
 }
 
-// worst returns the tenant whose answers exceed a level by the most in all.
-func (t *scores) worst(level float64) (tenant string) {
+// worst returns the tenant whose answers have the most excess in all.
+func (t *scores) worst() (tenant string) {
 	most := math.Inf(-1)
 	for name, own := range t.byTenant {
-		if over := own.excess - level*float64(own.answers); over > most || over == most && name < tenant {
-			tenant, most = name, over
+		if own.excess > most || own.excess == most && name < tenant {
+			tenant, most = name, own.excess
 		}
 	}
 	return tenant
 }
 
-func (t *scores) without(tenant string) score { return t.minus(t.byTenant[tenant]) }
+// blame returns the verdict on answers that are too slow. Unless the others' exceed tolerated too, it concerns only the worst tenant.
+func (t *scores) blame(reason Reason, tolerated float64) verdict {
+	v := verdict{do: narrow, reason: reason, excess: t.mean()}
+	if worst := t.worst(); t.minus(t.byTenant[worst]).mean() < tolerated {
+		v.alone, v.tenant, v.excess = true, worst, t.byTenant[worst].mean()
+	}
+	return v
+}

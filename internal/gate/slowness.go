@@ -104,18 +104,14 @@ func (s *slowness) endRound(now instant) verdict {
 	switch {
 	case s.phase == calm && round.hasDoubled():
 		s.enter(now, suspecting)
-		return verdict{do: pauseGrowth}
+		return verdict{}
 	case s.phase == calm:
 		return verdict{}
 	case round.mean() < clearly:
 	case now < s.since+slowFor || s.heard.answers < slowAnswers:
-		return verdict{do: pauseGrowth}
+		return verdict{}
 	case s.heard.hasDoubled():
-		v := verdict{do: narrow, reason: Slow, excess: s.heard.mean()}
-		if worst := s.heard.worst(0); s.heard.without(worst).mean() < clearly {
-			v.alone, v.tenant, v.excess = true, worst, s.heard.byTenant[worst].mean()
-		}
-		return v
+		return s.heard.blame(Slow, clearly)
 	}
 	s.enter(now, calm)
 	return verdict{}

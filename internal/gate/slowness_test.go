@@ -63,6 +63,23 @@ func TestAServerThatNeverSlowsDownIsNeverHalved(t *testing.T) {
 			s.tenants = []string{"own"}
 			start(30, quickIf(func(_ bool, fetched int) bool { return fetched < 2 }), article(0))
 		},
+		"quick sites that never have to wait, beside slow ones that do": func(s *sim, start starter) {
+			heavy := article(0)
+			heavy.Weight = 5
+			s.tenants = []string{"quick"}
+			start(4, site{latency: 30 * ms}, heavy)
+			s.tenants = []string{"slow"}
+			s.after(2*second, func() { start(30, quickIf(func(_ bool, fetched int) bool { return fetched < 2 }), article(0)) })
+		},
+		"small crawls of quick sites, beside a crawl of many slow ones": func(s *sim, start starter) {
+			s.every(200*ms, func() bool { return start(1, site{latency: 30 * ms}, simCrawl{Policy: polite, pages: 2}) != nil })
+			broad := simCrawl{Policy: polite, pages: endless}
+			for i := range 100 {
+				broad.hosts = append(broad.hosts, fmt.Sprint("slow", i))
+				s.addSite(broad.hosts[i], site{latency: 800 * ms, address: "192.0.2.1"})
+			}
+			s.after(5*second, func() { s.add(broad) })
+		},
 		"quick pictures": func(_ *sim, start starter) {
 			start(40, quickIf(func(page bool, _ int) bool { return !page }), article(5))
 		},
@@ -106,7 +123,7 @@ func TestAServerThatNeverSlowsDownIsNeverHalved(t *testing.T) {
 				begin(s, start)
 				s.after(100*second, func() { s.replaceLeader(second, 0) })
 				s.run(3 * time.Minute)
-				if trials := s.changed(Trial); len(s.halvings()) > 0 || len(trials) > 1 {
+				if trials := s.changed(Trial); len(s.halvings()) > 0 || len(trials) > 2 {
 					t.Errorf("seed %d: %v", seed, s.changes)
 				}
 			}

@@ -5,7 +5,10 @@ package gate
 // we may be the cause, or slower sites may have come. No comparison can tell those apart, but a trial of a few seconds can:
 // the server is strained only if it is quicker at half the width, and slower again at the whole.
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// A stretch has so many answers in at least so long. At a server that gives few, it has fewer after longer.
@@ -13,8 +16,6 @@ const (
 	fewAnswers, fewLast          = 8, 6 * time.Second
 	// A request that is sent so long after a change of the width meets the new one.
 	settlesIn = time.Second
-	// longestTrial ends one that gets too few answers.
-	longestTrial = 12 * time.Second
 	// provenFor is how long a server that a trial has found strained is halved without another.
 	provenFor = 10 * time.Minute
 	// typicalAnswers of each sort say how it differs from the others.
@@ -32,9 +33,10 @@ const (
 
 // strain follows whether a server's answers depend on its width.
 type strain struct {
-	phase strainPhase
-	since instant
-	heard scores // in this stretch; by tenant only during a trial
+	phase            strainPhase
+	since            instant
+	heard            score    // in this stretch
+	samples, earlier []answer // of this stretch and the last, unless it is only watching
 
 	// Otherwise a turn from front pages to others, or from pictures to pages, would set off a trial.
 	typical [2][answerKinds]typical // sites' first answers of each kind, and their later ones
@@ -43,12 +45,12 @@ type strain struct {
 	hasLevel      bool
 	quickAt       int // the width at which the level was last near the lowest
 
-	eased       scores
 	again       bool // a trial is due at the halved width, which may strain it too
 	provenUntil instant
 	nextAfter   instant // no trial begins before
 }
 
+// typical is a mean.
 type typical struct {
 	took    float64
 	answers int
@@ -64,21 +66,19 @@ func (s *strain) hear(now instant, a answer, isFirst bool, width int) verdict {
 		t.answers++
 		t.took += (a.took - s.level - t.took) / float64(t.answers)
 	}
-	switch {
-	case now >= s.since+longestTrial && s.phase == easing:
-		s.giveUp(now)
-		return verdict{do: endTrial}
-	case now >= s.since+holdOff:
-		s.enter(now, watching)
-	}
-	if s.phase < easing {
-		s.heard.score.add(a.took - t.took)
-	} else if a.sentAt >= s.since+settlesIn {
-		s.heard.add(a.tenant, a.took-t.took)
+	if was := s.phase; now >= s.since+holdOff { // Too few answers have come to tell.
+		if s.enter(now, watching); was == easing {
+			return verdict{do: endTrial}
+		}
 	}
 	lasted := now - s.since
 	if s.phase >= easing {
-		lasted -= settlesIn
+		if lasted -= settlesIn; a.sentAt < s.since+settlesIn {
+			return verdict{}
+		}
+	}
+	if s.heard.add(a.took - t.took); s.phase != watching {
+		s.samples = append(s.samples, a)
 	}
 	if n := s.heard.answers; n >= stretchAnswers && lasted >= stretchLasts || n >= fewAnswers && lasted >= fewLast {
 		return s.endStretch(now, width)
@@ -87,7 +87,10 @@ func (s *strain) hear(now instant, a answer, isFirst bool, width int) verdict {
 }
 
 func (s *strain) enter(now instant, phase strainPhase) {
-	s.phase, s.since, s.heard = phase, now, scores{}
+	s.phase, s.since, s.heard, s.samples, s.earlier = phase, now, score{}, nil, s.samples
+	if phase == watching {
+		s.earlier = nil
+	}
 }
 
 // giveUp ends a trial that has shown nothing.
@@ -103,45 +106,52 @@ func (s *strain) yield(now instant, d time.Duration) {
 }
 
 func (s *strain) endStretch(now instant, width int) verdict {
-	heard := s.heard
+	heard, samples := s.heard, s.samples
 	switch s.phase {
 	case easing:
-		if heard.mean() > s.level-clearly { // The sites have changed, or the server is slow by itself.
+		if _, queued := wereQueued(s.earlier, samples); !queued { // The sites have changed, or the server is slow by itself.
 			s.enter(now, watching)
 			s.hasLevel = false
 		} else {
 			s.enter(now, pressing)
-			s.eased = heard
 		}
 		return verdict{do: endTrial}
 	case pressing:
-		s.giveUp(now)
-		return s.conclude(heard)
+		after, queued := wereQueued(samples, s.earlier)
+		if s.giveUp(now); !queued { // It was slow only for a moment.
+			return verdict{}
+		}
+		s.lowest = min(s.lowest, heard.mean()-after.mean())
+		v := after.blame(Strained, clearly/2)
+		v.tried = true
+		return v
 	}
 	wasDoubting := s.phase == doubting
 	s.enter(now, watching)
 	s.level = heard.mean()
-	switch over := s.level - s.lowest; {
+	over := s.level - s.lowest
+	switch {
 	case !s.hasLevel:
 		s.hasLevel, s.lowest, s.quickAt = true, s.level, width
-	case s.again && now >= s.nextAfter && width > 1:
-		s.again, s.phase = false, easing
-		return verdict{do: beginTrial, excess: over}
+		return verdict{}
+	case s.again:
 	case over < clearly:
 		s.lowest, s.quickAt = s.lowest+min(over, 0)/2, width
+		return verdict{}
 	case over < doubled || now < s.nextAfter:
+		return verdict{}
 	case width <= s.quickAt: // Growth cannot be the cause.
 		s.lowest, s.quickAt = s.level, width
-	case !wasDoubting:
-		s.phase = doubting
-		return verdict{do: pauseGrowth}
-	case now < s.provenUntil:
+		return verdict{}
+	case wasDoubting && now < s.provenUntil:
 		return verdict{do: narrow, reason: Strained, excess: over}
-	default:
-		s.phase = easing
-		return verdict{do: beginTrial, excess: over}
 	}
-	return verdict{}
+	if !wasDoubting {
+		s.phase = doubting
+		return verdict{}
+	}
+	s.again, s.phase, s.earlier = false, easing, samples
+	return verdict{do: beginTrial, excess: over}
 }
 
 // narrowed is told that its verdict has halved the whole server.
@@ -151,16 +161,25 @@ func (s *strain) narrowed(now instant, v verdict) {
 	}
 }
 
-func (s *strain) conclude(pressed scores) verdict {
-	eased := s.eased
-	if s.eased = (scores{}); pressed.mean() < eased.mean()+clearly { // It was slow only for a moment.
-		return verdict{}
+// wereQueued reports whether nearly all answers at the whole width were clearly slower than the middle one of their kind at half of it.
+// A queue at the server delays them all. Means would not do, since a narrow width goes mostly to the crawls
+// that are first in line, whose sites may be the quicker ones. But those stay as quick at any width.
+func wereQueued(whole, half []answer) (over scores, queued bool) {
+	var times [answerKinds][]float64
+	for _, a := range half {
+		times[a.kind] = append(times[a.kind], a.took)
 	}
-	v := verdict{do: narrow, reason: Strained, excess: pressed.mean() - eased.mean(), tried: true}
-	worst := pressed.worst(eased.mean())
-	if others := pressed.without(worst); others.answers == 0 || others.mean() < eased.without(worst).mean()+clearly/2 {
-		v.alone, v.tenant = true, worst
+	for _, t := range times {
+		slices.Sort(t)
 	}
-	s.lowest = min(s.lowest, eased.mean())
-	return v
+	quick := 0
+	for _, a := range whole {
+		if t := times[a.kind]; len(t) > 0 {
+			excess := a.took - t[len(t)/2]
+			if over.add(a.tenant, excess); excess < clearly {
+				quick++
+			}
+		}
+	}
+	return over, over.answers >= fewAnswers && 8*quick <= over.answers
 }

@@ -37,7 +37,6 @@ type action int
 
 const (
 	nothing action = iota
-	pauseGrowth
 	narrow
 	beginTrial
 	endTrial
@@ -141,15 +140,20 @@ func (g *Gate) observe(w *width, at commons, a answer, sources ...*usual) {
 			break
 		}
 	}
-	if w.slowness.isLearning(g.now) {
+	isLearning := w.slowness.isLearning(g.now)
+	if isLearning {
 		for _, u := range sources {
 			u.learn(g.now, a.took)
 		}
-	} else if w.strain.phase < easing {
-		w.strain.yield(g.now, 0)
-		return
 	}
-	g.apply(w, at, w.strain.hear(g.now, a, isFirst, w.connections))
+	if isLearning || w.strain.phase >= easing {
+		g.apply(w, at, w.strain.hear(g.now, a, isFirst, w.connections))
+	} else {
+		w.strain.yield(g.now, 0)
+	}
+	if w.slowness.phase == suspecting || w.strain.phase != watching {
+		w.growAt = max(w.growAt, g.now+growEvery)
+	}
 }
 
 func (g *Gate) apply(w *width, at commons, v verdict) {
@@ -158,16 +162,10 @@ func (g *Gate) apply(w *width, at commons, v verdict) {
 	}
 	change := WidthChange{Server: w.name, From: w.inForce(g.now), Reason: v.reason, Slowdown: math.Exp(v.excess)}
 	switch v.do {
-	case pauseGrowth:
-		w.growAt = max(w.growAt, g.now+growEvery+roundLasts)
-		return
 	case beginTrial:
-		w.onTrial, w.trialUntil, change.Reason = w.half(at.load(g.now)), g.now+longestTrial, Trial
+		w.onTrial, w.trialUntil, change.Reason = w.half(at.load(g.now)), g.now+holdOff, Trial
 	case endTrial:
-		change = WidthChange{Server: w.name, From: w.onTrial, Reason: TrialOver}
-		if w.trialUntil = 0; w.strain.phase == pressing {
-			w.growAt = max(w.growAt, g.now+settlesIn+stretchLasts)
-		}
+		w.trialUntil, change = 0, WidthChange{Server: w.name, From: w.onTrial, Reason: TrialOver}
 	case narrow:
 		if v.alone = v.alone && at.isShared(); v.alone {
 			g.narrowAlone(at, v.tenant, change)

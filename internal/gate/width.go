@@ -120,15 +120,13 @@ func (g *Gate) forgetWidth(w *width) {
 // grow is called while a crawl waits because all of the current connections are occupied. It
 // returns when to call it again: now if it has added one, and never if that needs an answer first.
 func (g *Gate) grow(w *width, current, ceiling int) instant {
-	next := never
-	if g.now < w.trialUntil { // A trial that shows nothing must not have cost any growth.
-		current, next = max(current, w.connections), w.trialUntil
-	}
-	if current >= ceiling || !w.answered || w.answers < answersBeforeGrowth {
-		return next
-	}
-	if g.now < w.growAt {
-		return min(next, w.growAt)
+	switch {
+	case g.now < w.trialUntil:
+		return w.trialUntil
+	case current >= ceiling || !w.answered || w.answers < answersBeforeGrowth:
+		return never
+	case g.now < w.growAt:
+		return w.growAt
 	}
 	change := WidthChange{Server: w.name, From: w.connections, To: current + 1}
 	if w.halvedFrom > 0 && change.To >= w.halvedFrom {
