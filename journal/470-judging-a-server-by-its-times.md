@@ -68,6 +68,10 @@ In simulation, ten kinds of healthy server had no halving in 40 seeds of three m
 - Sites that all turn to slower pages at once look like a slowed server, and so do new crawls that ask a widened host for slower files. They get one halving.
 - A server that slows by itself is not halved if none of its sites has given four answers. It is no longer widened if our load is the cause.
 
-## A test that changed
-A fast crawl now rests a second after a refusal, and the sites of the fault tests refuse one page in 61. `TestNoLimitIsConfirmedWhileAWorkerRidesWithoutIt` checks its own premise, that a worker went on without the limit, by three requests in 2 s.
+## Two tests that changed
+A fast crawl now rests a second after a refusal, and the sites of the fault tests refuse one page in 61. So their fast crawls are all slower than before. Two tests relied on the shorter rest.
+
+`TestNoLimitIsConfirmedWhileAWorkerRidesWithoutIt` checks its own premise, that a worker went on without the limit, by three requests in 2 s.
 A refused crawl's two connections make only two. The limit allows one, so two prove the same. The test's demand on the system is unchanged.
+
+In `TestACrawlLeavesAHolderThatReachesNoSiteWhileTheStoreIsAway`, a second crawl only shows that the web works. Its 500 pages at one host would now take 750 s, of the 600 s allowed. Its site now refuses nothing, so it keeps its old pace. The crawl that is judged, and all limits, are unchanged.

@@ -189,7 +189,7 @@ func TestACrawlLeavesAHolderThatReachesNoSiteWhileTheStoreIsAway(t *testing.T) {
 		oneLargeCrawl(r)
 		other.site, other.plan, other.arrival = r.web.sites[1], nil, 75*second // Such small workers have no room to copy two long logs.
 		other.site.pages, other.site.hosts, other.site.latency, other.site.crawlDelay, other.site.retryAfter, other.site.large = 500, 1, 500*ms, 0, 0, -1
-		other.spec = r.users[0].spec
+		other.spec, other.site.neverBusy = r.users[0].spec, true
 		other.spec.Seeds = []string{other.site.url(0)}
 		r.users = append(r.users, other)
 	}

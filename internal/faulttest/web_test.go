@@ -34,6 +34,7 @@ type site struct {
 	outages             []siteOutage
 	atLastPage          *siteOutage // it begins when that page is first asked for
 	embeds              bool        // its leaves are embeds, and few of them are busy
+	neverBusy           bool        // otherwise its refusals soon bring every crawl a rest of a second
 	scripted            bool        // its pages name their URLs only in scripts: see renders_test.go
 	domains             bool        // each host has a registered domain of its own, so a divided crawl has them in different parts
 }
@@ -64,7 +65,7 @@ func (s *site) kind(n int) kind {
 	switch children := len(s.children(n)); {
 	case children == 1:
 		return moved
-	case n%61 == 7 && (!s.embeds || n > s.pages/2):
+	case n%61 == 7 && !s.neverBusy && (!s.embeds || n > s.pages/2):
 		return busy
 	case children > 0:
 		return ordinary
