@@ -102,9 +102,17 @@ func (r *request) isNeededInBooth(c *collection.Capture) (bool, error) {
 		return belongs, err
 	}
 	home, there := domainOf("http://"+r.booth.host+"/"), domainOf(c.URL)
-	if (c.IsEmbed() || !c.IsHTML()) && (there == home || !hasSeedAt(own, there)) {
+	isFile := c.IsEmbed() || !c.IsHTML()
+	switch {
+	case isFile && there == home:
 		return true, nil
-	} else if !hasSeedAt(own, home) { // A stranger could name whatever it wants to read.
+	case own.Spec.IsImport(): // Nothing tells where it was signed in, or which of its pages are strangers'.
+		if !isFile {
+			return false, nil
+		}
+	case isFile && !hasSeedAt(own, there):
+		return true, nil
+	case !hasSeedAt(own, home): // A stranger could name whatever it wants to read.
 		return false, nil
 	}
 	return r.isEmbeddedAtHome(c, r.Header.Get("X-Proxy-Referer"), maxNesting)
@@ -135,7 +143,7 @@ func (r *request) isEmbeddedAtHome(c *collection.Capture, asker string, nesting 
 		}
 		parent, err := r.nearest(r.ctx, index.Named(from), c.Time, func(p *collection.Capture) (bool, error) {
 			r.account.owed.Add(int64(rowCost))
-			return !p.IsImported() && (p.Crawl == r.booth.crawl || p.Crawl == c.Crawl), nil
+			return p.IsImported() == c.IsImported() && (p.Crawl == r.booth.crawl || p.Crawl == c.Crawl), nil
 		})
 		if err == errNotArchived {
 			continue
@@ -190,13 +198,10 @@ func domainOf(url string) string { return crawl.RegisteredDomain(weburl.Host(url
 // An added seed counts if the session went to it. No other secret goes to those.
 func hasSeedAt(c *ledger.Crawl, domain string) bool {
 	isThere := func(seed string) bool {
-		return strings.Contains(seed, domain) && domainOf(seed) == domain
+		url, err := crawl.ParseSeed(seed) // A spec has them as they were typed.
+		return err == nil && domainOf(url) == domain
 	}
-	seeds := c.Spec.Seeds
-	if c.Spec.IsRetry() { // Its own are the URLs that had failed.
-		seeds = c.Spec.Retry.Seeds
-	}
-	return slices.ContainsFunc(seeds, isThere) || slices.ContainsFunc(c.Spec.SessionAlsoAt, func(origin string) bool { return isThere(origin + "/") })
+	return slices.ContainsFunc(c.Spec.GivenSeeds(), isThere) || slices.ContainsFunc(c.Spec.SessionAlsoAt, isThere)
 }
 
 // firstTry returns the id that a crawl shares with its retries.

@@ -166,3 +166,38 @@ func TestAStrangersWithheldPageGetsNoFileOfAnAddedSeed(t *testing.T) {
 	l.relayed(200, link, payroll, payroll+"pay.png")
 	l.relayed(404, link, "http://ads.test/", payroll+"pay.png")
 }
+
+func TestAStrangersWithheldPageGetsNoFileOfASeedHoweverThatWasTyped(t *testing.T) {
+	goOn := make(chan struct{})
+	close(goOn)
+	page := strings.Repeat("We meet on Mondays. ", 50) + `<iframe src="http://ads.test/"></iframe><img src="/pay.png">`
+	l := slowPages(t, "", goOn, map[string]string{
+		"club.test/": page, "club.test/pay.png": "salaries", "ads.test/": "Buy now",
+		"xn--bcher-kva.test/": page, "xn--bcher-kva.test/pay.png": "salaries",
+	})
+	for name, seed := range map[string][2]string{
+		"capital": {"http://Club.test", "http://club.test/"},
+		"umlaut":  {"http://bücher.test/", "http://xn--bcher-kva.test/"},
+	} {
+		link := l.private(name)
+		request := localtest.Hasty(seed[0])
+		request.Collection, request.Headers = name, crawl.Headers{"Authorization": "secret"}
+		l.cluster.Await(t, must(l.CreateCrawl(t.Context(), request)).ID)
+		l.relayed(200, link, seed[1], seed[1]+"pay.png")
+		l.relayed(404, link, "http://ads.test/", seed[1]+"pay.png")
+	}
+}
+
+func TestAWithheldImportsPageGetsOnlyTheFilesOfOtherDomainsThatItEmbeds(t *testing.T) {
+	l := open(t)
+	link := l.private("gov")
+	const page, ad, picture, own = "http://club.test/", "http://ads.test/", "http://cdn.test/logo.png", "http://files.club.test/pay.png"
+	const file = "200 OK\r\nContent-Type: image/png"
+	l.imported("gov", [5]string{"response", page, "01-01", "200 OK", `<img src="` + picture + `">`},
+		[5]string{"response\r\n" + warc.FieldSignedIn + ": true", ad, "01-01", "200 OK", ""},
+		[5]string{"response", picture, "01-01", file, "a logo"}, [5]string{"response", own, "01-01", file, "salaries"})
+	l.relayed(200, link, page, picture)
+	l.relayed(200, link, page, own)
+	l.relayed(404, link, ad, own)
+	l.relayed(404, link, ad, picture)
+}

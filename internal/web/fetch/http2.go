@@ -45,6 +45,7 @@ type http2Conn struct {
 
 	window, newWindow int // how much may be sent on the connection, and on a new stream
 	unreported        int // bytes received, for which the connection's window has not been widened
+	dropped           int // bytes of the heads that have come since the last request, and that no record has
 	goingAway         bool
 
 	stream http2Stream
@@ -108,6 +109,7 @@ func (c *http2Conn) Write(request []byte) (int, error) {
 	}
 	head, body, _ := bytes.Cut(request, []byte("\r\n\r\n"))
 	c.stream = http2Stream{id: (c.stream.id + 1) | 1, unsent: body, window: c.newWindow}
+	c.dropped = 0
 	block := headerBlock(string(head))
 	for first := true; len(block) > 0; first = false {
 		piece := block[:min(len(block), frameBytes)]
@@ -202,6 +204,12 @@ func (c *http2Conn) readFrame() error {
 	}
 	switch frame := frame.(type) {
 	case *http2.MetaHeadersFrame:
+		c.source.toll.add(fieldCPU * time.Duration(len(frame.Fields)))
+		if s.ended || s.hasHead || strings.HasPrefix(frame.PseudoValue("status"), "1") {
+			if c.dropped += fieldsBytes(frame); c.dropped > maxHeadBytes {
+				return errHugeHeader
+			}
+		}
 		err := s.takeFields(frame)
 		if s.hasHead && fieldsBytes(frame) > http2Bytes { // The decoder would keep a buffer as large, for which no slot has room.
 			c.frames.ReadMetaHeaders, c.goingAway = nil, true

@@ -49,3 +49,26 @@ func TestFramesWithoutContentArePaidForAndBounded(t *testing.T) {
 		t.Errorf("it left %d bytes, and paid %v: %v", wire.Len(), paid, err)
 	}
 }
+
+func TestHeadsThatNoRecordHasArePaidForAndBounded(t *testing.T) {
+	const status100, status200, acceptCharset = "\x08\x03100", "\x88", "\x8f"
+	fields := strings.Repeat(acceptCharset, 1000)
+	for name, c := range map[string]struct {
+		first, status string
+		stream        uint32
+	}{"of another stream": {status200, status200, 3}, "interim": {status100, status100, 1}, "trailers": {status200, "", 1}} {
+		var wire bytes.Buffer
+		frames := http2.NewFramer(&wire, nil)
+		frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: []byte(c.first), EndHeaders: true})
+		for range maxIdleFrames / 2 {
+			frames.WriteHeaders(http2.HeadersFrameParam{StreamID: c.stream, BlockFragment: []byte(c.status + fields), EndHeaders: true})
+		}
+		var paid time.Duration
+		conn := newHTTP2Conn(script{text: &wire})
+		conn.source.toll = &toll{pay: func(cpu time.Duration) { paid += cpu }}
+		io.WriteString(conn, "GET / HTTP/1.1\r\nHost: a\r\n\r\n")
+		if _, err := io.ReadAll(conn); !errors.Is(err, errHugeHeader) || wire.Len() == 0 || paid == 0 {
+			t.Errorf("%s: it left %d bytes, and paid %v: %v", name, wire.Len(), paid, err)
+		}
+	}
+}
