@@ -41,7 +41,7 @@ func (s *story) ideal() time.Duration {
 		}
 		rest := func(class web.Class, done time.Duration) time.Duration {
 			if first, ok := refused[host]; ok && done > first {
-				return max(floor, s.Plan.Delay)
+				return max(floor, s.Plan.Delay, waryRest)
 			}
 			return max(floor, restAfter(s.Plan.Terms, site.LatencyOf(class, s.Submit.Sent+done-s.usage.siteBorn)))
 		}

@@ -13,8 +13,8 @@ import (
 const (
 	// roundTrip is taken off the time that a server took. The lab's networks have no longer one.
 	roundTrip = time.Millisecond
-	// After a refusal, a host gets full rests for so long.
-	waryFor = 10 * time.Minute
+	// After a refusal, a host gets full rests for so long, and none shorter than waryRest.
+	waryFor, waryRest = 10 * time.Minute, time.Second
 )
 
 // restAfter is the rest that some terms ask for after an answer that took so long.

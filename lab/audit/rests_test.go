@@ -129,3 +129,12 @@ func TestTheIdealCrawlFetchesEmbedsBetweenPages(t *testing.T) {
 		}
 	}
 }
+
+func TestTheIdealCrawlRestsASecondOnceItHasBeenRefused(t *testing.T) {
+	m, site := newModel(10, time.Minute), web.Site{Name: "one", Pages: 3, LatencyMS: 100}
+	s := &story{Crawl: m.submit(workload.Crawl{Site: site, Terms: workload.Terms{Delay: 200 * ms}, IgnoreRobots: true}), site: site.Graph()}
+	s.requests = []web.Request{{Ref: web.Seed, End: 300 * ms, Status: 503}}
+	if got, want := s.ideal(), 3*100*ms+200*ms+time.Second; got != want {
+		t.Errorf("%v, want %v", got, want)
+	}
+}
