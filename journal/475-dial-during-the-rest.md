@@ -14,7 +14,8 @@ A new connection loses one more for TCP, and one for TLS. Since the check for su
 | **dial just in time** | chosen |
 
 A visit knows when its own next request is due. Between visits, the crawl's table announces its next turn at the host (`gate/announce.go`). It does so only while URLs wait there, and the crawl takes its turns as they come. So a crawl that lacks slots dials nothing in vain.
-The dial begins three times as long before the request as the last dial took. It first waits for the site to hang up on the old connection, so the site never counts two. A request that comes sooner takes the dial over.
+A page that [must be the first on its connection](501-a-page-is-first-on-its-connection.md) has a kept one replaced in the same way.
+The dial begins three times as long before the request as the last dial took, and 50 ms more. It first waits for the site to hang up on the old connection, so the site never counts two. A request that comes sooner takes the dial over.
 
 ## The numbers
 The round trip is 50 ms, and the machine was shared. The figure is the time that each request lost, as the site saw it.
@@ -24,9 +25,9 @@ The round trip is 50 ms, and the machine was shared. The figure is the time that
 | TLS, a delay of 500 ms | 52 ms | 83 ms | 52 ms |
 | no TLS, delays of 300 and 600 ms | | 63 ms | 52 ms |
 | the same, at a site that closes each connection after its answer | | 102 ms | 52 ms |
-| the same, at sites that close a connection which has no request within 30 to 200 ms | | 63 ms | 62 to 67 ms |
+| the same, at sites that close a connection which has no request within 30 to 200 ms | | 63 ms | 80 to 93 ms |
 
-The last row's sites closed in order, by a reset, with 408 and with 400. None of 36 crawls lost a page, got a warning or asked for a page twice, and no site had two connections at once.
+The last row was 62 to 67 ms before each polite page needed a new connection. Real servers wait for seconds. These sites closed in order, by a reset, with 408 and with 400. None of 36 crawls lost a page, got a warning or asked for a page twice, and no site had two connections at once.
 
 ## What failed
 - We first treated a spare that the site had closed like a kept connection that has failed, after which the line keeps none. The last row then lost 100 to 105 ms, with four times the connections. Now the line only gets no spares, for ten minutes.
@@ -35,6 +36,25 @@ The last row's sites closed in order, by a reset, with 408 and with 400. None of
 ## A new connection also lengthened the rest
 A short rest is three times the server's time, which is the request's time less a round trip. A connection's first request had nothing taken off, since one handshake may be far off ([715](bugs/715-short-rests.md)). So each new connection cost three more round trips before the next embed.
 The worker now remembers the shortest round trip of all of a crawl's connections to an origin. Only the very first request has nothing taken off. That is also safer: a connection whose few samples all met a queue or a pause used to shorten its rests by three times that delay.
+
+## Where the rest of the loss goes
+We had the workers log four times for each request of the group `steady` in `real-target`, and joined those with the sites' log. The network had no delay.
+
+| mean ms for a request, and at p99 | idle cores | 30 workers and the lab on four cores, 98% busy |
+|---|---|---|
+| from the site's last byte until the worker has read it | | 12.7; 120 |
+| from there until the rest begins | | 0.2; 1 |
+| from the rest's end until the request's goroutine runs | | 9.7; 99 |
+| from there until the request is sent | | 4.5; 119 |
+| until the site has read it | | 2.7; 49 |
+| in all | 2.5; 18 | 29.8; 252 |
+| requests | 184,616 | 15,217 |
+
+So on idle cores a crawl loses 2.5 ms beyond the round trip, or 0.2% of its share. On full cores nearly all the loss is two waits for a core, which cost the same within a visit (9.0 ms) and between two (10.5 ms). The holder and its table add next to nothing.
+The fourth row is dials that were late. They began with a margin of 10 ms then, which we raised for that reason.
+That explains a median share of 97% to 98% on busy machines. A VM whose host takes a fifth of its CPU should wait in the same two places, but we have not measured one.
+
+The first row could be won back by counting the rest from when the kernel got the last byte. We did not build that. `TCP_INFO` gives that time in ticks, which can stand still in a paused VM, and an error there shortens a rest. It would gain 1% of a share, on full cores only.
 
 ## What is left
 - A borrower dials ahead only within a visit, since it is not told of the next.

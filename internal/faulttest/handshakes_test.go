@@ -8,11 +8,16 @@ import (
 // The site has robots.txt, a front page and four more, so some rests lie between two visits and some within one.
 func TestAPoliteCrawlConnectsDuringItsRests(t *testing.T) {
 	t.Parallel()
-	const delay, handshake = 400 * ms, 80 * ms
+	t.Run("at a site that closes its connections", func(t *testing.T) { connectDuringRests(t, 400*ms, true) })
+	t.Run("whose pages each need a new connection", func(t *testing.T) { connectDuringRests(t, 600*ms, false) })
+}
+
+func connectDuringRests(t *testing.T, delay time.Duration, closes bool) {
+	const handshake = 80 * ms
 	adjust := func(r *run) {
 		timidCrawl(5*second, delay)(r)
 		u := r.users[0]
-		u.site.pages, u.site.closes, u.site.crawlDelay, u.site.large = 5, true, 0, -1
+		u.site.pages, u.site.closes, u.site.crawlDelay, u.site.large = 5, closes, 0, -1
 		u.spec.Politeness.EmbedDelayMS, r.web.handshake = new(delay.Milliseconds()), handshake
 	}
 	forWholeSeeds(t, 4, adjust, func(r *run, _ *dice) {

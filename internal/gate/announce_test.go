@@ -8,7 +8,7 @@ import (
 // restingAt has a table make one request to a host and want another. It returns what the table has announced last.
 func (r *rig) restingAt(table *Table, host string) *time.Time {
 	announced := new(time.Time)
-	table.Announce(func(_ string, at time.Time) { *announced = at })
+	table.Announce(func(_ string, next Announcement) { *announced = next.At })
 	table.Want(r.now, host, 2, 0)
 	r.sync()
 	r.finish(table, r.next(table), 10*ms)

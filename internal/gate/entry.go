@@ -47,21 +47,22 @@ type entry struct {
 	pace         *pace     // nil unless the host has refused or forbidden the crawl's requests
 	embedded     *embedded // nil unless the host serves embeds to other sites
 
-	exclusive   bool
-	lookingUp   bool // it asks for nothing until it has its address: see Table.Start
-	unscouted   bool // see scouts
-	told        bool // a gate may have heard of it
-	located     bool // the gate counts the host at its address
-	idle        bool // it has neither URLs nor turns
-	gone        bool // the gate is to forget it, and then its table, unless that has a long rest to keep
-	sampled     bool // it is among its agent's samples
-	untold      bool // see Agent.untold
-	wasRoutine  bool // when it was last posted
-	posted      urgency
-	firstByteOf uint8  // a wire.Answer
-	toldEmbeds  bool   // what the gate takes wantsEmbeds to be
-	toldWant    uint16 // likewise for want
-	toldSites   uint16 // and for sites
+	exclusive     bool
+	lookingUp     bool // it asks for nothing until it has its address: see Table.Start
+	unscouted     bool // see scouts
+	told          bool // a gate may have heard of it
+	located       bool // the gate counts the host at its address
+	idle          bool // it has neither URLs nor turns
+	gone          bool // the gate is to forget it, and then its table, unless that has a long rest to keep
+	sampled       bool // it is among its agent's samples
+	untold        bool // see Agent.untold
+	wasRoutine    bool // when it was last posted
+	posted        urgency
+	firstByteOf   uint8  // a wire.Answer
+	announcedPage bool   // its announced turn begins with a page
+	toldEmbeds    bool   // what the gate takes wantsEmbeds to be
+	toldWant      uint16 // likewise for want
+	toldSites     uint16 // and for sites
 }
 
 func (e *entry) limits() limits {

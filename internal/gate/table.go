@@ -36,8 +36,8 @@ type Table struct {
 	crawl  string
 	token  int64
 	wake   func()
-	lookUp func(host string)               // see Start
-	expect func(host string, at time.Time) // see Announce
+	lookUp func(host string)                    // see Start
+	expect func(host string, next Announcement) // see Announce
 
 	owner  *wire.Owner
 	weight int

@@ -40,7 +40,7 @@ type Config struct {
 	// LookUp, unless nil, finds the address of a host of a new crawl, and soon calls found with it, or with "". It must not block.
 	LookUp func(host string, found func(address string))
 	// ExpectTurn, unless nil, is as in gate.Table.Announce.
-	ExpectTurn func(host string, at time.Time)
+	ExpectTurn func(host string, next gate.Announcement)
 
 	// Garbled, unless nil, is told when reads of one object have each brought other bytes.
 	Garbled func()

@@ -18,7 +18,7 @@ import (
 const (
 	// A spare is begun leadFactor times as long before it is due as the last connection took to open, and leadMargin
 	// more, up to maxLead. That leaves one such time for the old connection to end, and one for bad luck.
-	leadFactor, leadMargin, maxLead = 3, 10 * time.Millisecond, 2 * time.Second
+	leadFactor, leadMargin, maxLead = 3, 50 * time.Millisecond, 2 * time.Second
 	// spareLife is how long a spare waits for a request that is late.
 	spareLife = time.Second
 	// A line on which a spare has failed gets none for shunTime, since each might cost its site a second connection.

@@ -1,6 +1,6 @@
 package pipeline
 
-// A connection that has been used up is replaced shortly before the host's next request (fetch.Redial). Within a visit
+// A connection that has been used up, or that a page may not use, is replaced shortly before the host's next request (fetch.Redial). Within a visit
 // the pipeline knows when that is. Between visits the crawl's table tells it.
 
 import (
@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/gate"
 	"github.com/harborlight/fairshare/internal/sys/lru"
 	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/worker/crash"
@@ -38,7 +39,10 @@ func (r *plannedRedial) callOff() {
 // leaveRedial must be called before the visit's end is reported.
 func (p *Pipeline) leaveRedial(v *visit) {
 	r := v.series.Redial()
-	if r == nil || r.IsKept() || v.end.Failure != nil || p.opts.Borrowed { // A borrower is not told of further turns.
+	if r == nil || v.end.Failure != nil || p.opts.Borrowed { // A borrower is not told of further turns.
+		return
+	}
+	if r.IsKept() && !v.pagesComeFirst() {
 		return
 	}
 	host := weburl.Host(v.lent.Tasks[0].Url)
@@ -52,13 +56,16 @@ func (p *Pipeline) leaveRedial(v *visit) {
 	}
 }
 
-// ExpectTurn says when the crawl's next turn at a host will begin. The zero time takes that back. It does not block.
-func (p *Pipeline) ExpectTurn(host string, at time.Time) {
+// ExpectTurn is for gate.Table.Announce.
+func (p *Pipeline) ExpectTurn(host string, turn gate.Announcement) {
 	p.redials.mu.Lock()
 	defer p.redials.mu.Unlock()
 	r := p.redials.byHost.Get(host)
-	if r.callOff(); r != nil && !at.IsZero() {
-		r.timer = p.redialFor(r.Redial, at)
+	if r.callOff(); r == nil || turn.At.IsZero() {
+		return
+	}
+	if !r.IsKept() || turn.BeginsWithPage {
+		r.timer = p.redialFor(r.Redial, turn.At)
 	}
 }
 
