@@ -11,7 +11,7 @@ Each page has [a visitor of its own](160-one-visitor-for-each-page.md). A site t
 | The newcomer asks first | The other order needs no held records, but spends a link that works once on the answer that is thrown away |
 | Prose is the letters outside links, `nav`, `header`, `footer` and `aside` | With a menu of 300 words, no article of 300 doubles its page. A box of recent pages is made of links. Letters also count where words have no spaces |
 | The first page of each kind is a sample, then its 5th, 10th, 20th and so on | One sample for a site is usually "About us", which is no teaser. The samples share a budget of two, and one for every eight pages |
-| A sample goes in the seed's session | That is one request, where a walk is two or three. A URL with a query walks, since `?l=cy` would change the session. So does any while pages wait for a browser, since a site may renew the token that the seed's scripts need |
+| A sample goes in the seed's session | That is one request, where a walk is two or three. A URL with a query walks, since `?l=cy` would change the session. So does any while pages wait for a browser, since a site may renew the token that the seed's scripts need, and any behind a wall of consent |
 | After a teaser, every page is compared, and its visitor walks | A shared session would let one link put the rest into Welsh. It ends after 20 pages in a row that gained nothing |
 | A page with under half the prose of any before it walks too | A lone notice needs the session of the page before it. No sample would find it. Prose is counted only in samples, and in pages that are the shortest so far |
 
@@ -36,3 +36,4 @@ A site whose few teasers are never sampled looks like a sound one, unless every 
 ## Tests that were replaced
 - The two tests of `teasers_test.go` moved from `internal/coordinator/server` to `lab/e2e`, and now read the archive. They demanded exactly one `GET` for each page, and now allow three more at a sound site.
 - `TestAMissingPageDoesNotGetTheSeedsIDAtASiteThatServesNewcomers` allows the one sample to have the seed's id. The missing page still must not.
+- `TestAConsentGivesThePagesNoCommonSession` allowed a page no id at all. It now allows one that a `HEAD` has got, once.

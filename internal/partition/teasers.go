@@ -62,6 +62,7 @@ type sampledHost struct {
 	shortest       int64 // the bytes of a page's content; zero until there is one
 	leastProse     int64 // among the pages in which that was counted
 	suspects       int   // how many more pages are compared, unless another shows a teaser
+	hasWall        bool  // It has shown a notice that asks for consent.
 }
 
 type pageKind struct {
@@ -143,6 +144,9 @@ func (p *jars) briefComparison(now time.Time, t *task, lent *wire.Task) {
 
 // compareVisitors takes any result, and returns the one to go on with. That is nil if the task has been queued again.
 func (p *jars) compareVisitors(now time.Time, t *task, result *wire.Result) *wire.Result {
+	if result.AsksConsent {
+		p.sampledHost(t.host.name).hasWall = true
+	}
 	if first := t.newcomers; first != nil {
 		switch h := p.sampledHost(t.host.name); {
 		case result.Outcome == wire.Outcome_ASK_AGAIN && !result.GainsNothing,
@@ -176,7 +180,7 @@ func (p *jars) needsSecondVisitor(now time.Time, t *task, result *wire.Result) b
 	if held != nil && (h.leastProse == 0 || held.Prose < h.leastProse) {
 		h.leastProse = max(held.Prose, 1)
 	}
-	warnsAnyway := isDue && p.mayLackSeedsState(now, t, result)
+	warnsAnyway := isDue && (result.AsksConsent || p.mayLackSeedsState(now, t, result)) // For a wall, see consent.go.
 	if isDue && !warnsAnyway && p.queue.newcomersBytes < maxNewcomersBytes {
 		return true
 	}
@@ -187,17 +191,25 @@ func (p *jars) needsSecondVisitor(now time.Time, t *task, result *wire.Result) b
 }
 
 // askAsKnownVisitor has a visitor walk to the page (visitors.go). A sample goes in the seed's session instead, which
-// takes one request, unless its URL may put a choice there, or the seed's scripts may still need that session as it is.
+// takes one request, if that is safe.
 func (p *jars) askAsKnownVisitor(t *task, result *wire.Result) {
 	e, own := t.item.Entry, ""
 	t.newcomers = &newcomersAnswer{result: result, details: e.Details, bytes: proto.Size(result)}
 	p.queue.newcomersBytes += t.newcomers.bytes
-	mayChoose := strings.Contains(e.URL, "?") || urlwords.IsSwitch(e.URL, e.Via)
-	if t.comparison == asSample && !mayChoose && len(chainOf(e).Cookies) == 0 && p.renders.Len() == 0 {
+	if t.comparison == asSample && p.mayUseSeedsSession(t) {
 		own = cookies.List(nil).AsOwn()
 	}
 	t.item.Details = e.Details.With(crawl.InnerCookies, innerCookiesSent).With(crawl.OwnIDs, own)
 	p.queue.putBack(t)
+}
+
+// mayUseSeedsSession is false if the URL may put a choice there, if its redirects have begun another session,
+// if the seed's scripts may still need the session as it is, or if it may hold a consent.
+func (p *jars) mayUseSeedsSession(t *task) bool {
+	e := t.item.Entry
+	mayChoose := strings.Contains(e.URL, "?") || urlwords.IsSwitch(e.URL, e.Via)
+	mayHoldConsent := p.sampledHost(t.host.name).hasWall || len(p.cookies.For(cookies.Consenting, t.host.name)) > 0
+	return !mayChoose && !mayHoldConsent && len(chainOf(e).Cookies) == 0 && p.renders.Len() == 0
 }
 
 func (q *queue) releaseNewcomers(t *task) {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -155,11 +156,17 @@ func TestAConsentGivesThePagesNoCommonSession(t *testing.T) {
 	for _, name := range []string{"app_session", "visitor"} {
 		t.Run(name, func(t *testing.T) {
 			var visitors atomic.Int64
+			var unused sync.Map // the ids that walking visitors have got, each of which is for one page
 			wantFiles(t, newScriptedWeb(t, func(w http.ResponseWriter, r *http.Request) {
 				if id, err := r.Cookie(name); err == nil && r.URL.Path != "/" && r.URL.Path != "/accept" && r.URL.Path != "/notice" {
-					t.Errorf("%s is asked for with %s", r.URL, id)
+					if _, isOwn := unused.LoadAndDelete(id.Value); !isOwn {
+						t.Errorf("%s is asked for with %s", r.URL, id)
+					}
 				}
-				http.SetCookie(w, &http.Cookie{Name: name, Value: fmt.Sprint("7f3a9c1e", visitors.Add(1)), Path: "/"})
+				id := fmt.Sprint("7f3a9c1e", visitors.Add(1))
+				if http.SetCookie(w, &http.Cookie{Name: name, Value: id, Path: "/"}); r.Method == http.MethodHead {
+					unused.Store(id, true)
+				}
 				switch _, err := r.Cookie("agreed"); {
 				case r.URL.Path == "/accept":
 					http.SetCookie(w, &http.Cookie{Name: "agreed", Value: "CP4x81ZqA7", Path: "/"})
