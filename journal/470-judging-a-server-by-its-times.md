@@ -68,10 +68,18 @@ In simulation, ten kinds of healthy server had no halving in 40 seeds of three m
 - Sites that all turn to slower pages at once look like a slowed server, and so do new crawls that ask a widened host for slower files. They get one halving.
 - A server that slows by itself is not halved if none of its sites has given four answers. It is no longer widened if our load is the cause.
 
-## Two tests that changed
-A fast crawl now rests a second after a refusal, and the sites of the fault tests refuse one page in 61. So their fast crawls are all slower than before. Two tests relied on the shorter rest.
+## Tests that changed
+A fast crawl now rests a second after a refusal, and the sites of the fault tests refuse one page in 61. So their fast crawls are all slower than before. Two of them relied on the shorter rest.
 
 `TestNoLimitIsConfirmedWhileAWorkerRidesWithoutIt` checks its own premise, that a worker went on without the limit, by three requests in 2 s.
 A refused crawl's two connections make only two. The limit allows one, so two prove the same. The test's demand on the system is unchanged.
 
 In `TestACrawlLeavesAHolderThatReachesNoSiteWhileTheStoreIsAway`, a second crawl only shows that the web works. Its 500 pages at one host would now take 750 s, of the 600 s allowed. Its site now refuses nothing, so it keeps its old pace. The crawl that is judged, and all limits, are unchanged.
+
+Three tests in `lab/e2e` also needed a fast crawl to stay fast after a refusal. What they assert is unchanged.
+
+| test | change |
+|---|---|
+| `TestASiteThatDropsKeptConnectionsCannotKeepAPageBeingTried` | The site that answers 429 has 12 good pages at a second each, where it had 100 at a tenth |
+| `TestContractOfFetching/cookies` | The crawl gets 16 connections when it is sped up. Its site answers 403 to each request without a session, so each page takes four requests of a second |
+| `TestAWatchOfFormat11GetsAllOfItsBacklogAfterTheUpgrade` | Two URLs fail with 501, and not 403. Both are worth a retry |

@@ -68,9 +68,9 @@ func TestASiteThatDropsKeptConnectionsCannotKeepAPageBeingTried(t *testing.T) {
 	long(t)
 	t.Parallel()
 	s := shell{t, program(t), newInternet(t), t.TempDir()}
-	u, well := s.up("--workers", "1"), numbered("/%d", 100)
+	u := s.up("--workers", "1")
 	// Good pages go on coming for longer than the waits between tries, to show that the host is well.
-	submit := func(host string, answers routes, fields ...string) job {
+	submit := func(host, well string, answers routes, fields ...string) job {
 		site := routes{"/": linksTo(strings.Join(slices.Sorted(maps.Keys(answers)), " ") + " " + well)}
 		for path, answer := range answers {
 			site[path] = func(w http.ResponseWriter, r *http.Request) {
@@ -83,10 +83,11 @@ func TestASiteThatDropsKeptConnectionsCannotKeepAPageBeingTried(t *testing.T) {
 		}
 		return u.submit(s.web.site(host, site), append(fields, `"politeness": {"delay_ms": 100}`)...)
 	}
-	failing := submit("a.test", routes{"/408": respond(408, ""), "/500": respond(500, "")})
-	// A 429 is never a try, so only the host's patience ends that page.
-	refusing := submit("b.test", routes{"/429": respond(429, "", "Retry-After", "1")}, `"limits": {"host_patience_s": 5}`)
+	failing := submit("a.test", numbered("/%d", 100), routes{"/408": respond(408, ""), "/500": respond(500, "")})
+	// A 429 is never a try, so only the host's patience ends that page. It brings a second's rest, so fewer pages take as long.
+	well := numbered("/%d", 12)
+	refusing := submit("b.test", well, routes{"/429": respond(429, "", "Retry-After", "1")}, `"limits": {"host_patience_s": 5}`)
 	failing.until("finished").has(t, "progress.discovered", 103)
-	eventually(t, "the good pages are saved", func() bool { return refusing.progress().number("progress.saved") == 101 })
+	eventually(t, "the good pages are saved", func() bool { return refusing.progress().number("progress.saved") == 13 })
 	refusing.finishes("b.test", "/ "+well, 1)
 }

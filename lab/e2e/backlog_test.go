@@ -27,7 +27,7 @@ func TestAWatchOfFormat11GetsAllOfItsBacklogAfterTheUpgrade(t *testing.T) {
 				}
 				html(links)(w, r)
 			case now < editions && (r.URL.Path == "/story/0" || r.URL.Path == "/story/1.png"):
-				respond(403, "")(w, r)
+				respond(501, "")(w, r) // It is worth a retry, as a 403 is. But that would bring a second's rest.
 			case strings.HasSuffix(r.URL.Path, ".png"):
 				respond(200, r.URL.Path, "Content-Type", "image/png")(w, r)
 			default:

@@ -143,7 +143,7 @@ func cookiesAreKept(u user) {
 	j.saves(2)
 	j.do("suspend")
 	eventually(u.T, "its holder lets go", func() bool { return j.get("/partitions").at("partitions.0.worker") == nil })
-	j.patch("{" + hasty + "}")
+	j.patch(`{"politeness": {"delay_ms": 0, "connections": 16}}`) // After a 403 each rests a second.
 	j.do("resume")
 	j.finishes(host, "/ /home /test /loop http://other.test/i "+numbered("/%d", 40), 0)
 	j.warns(map[string]string{"cookies_forgotten": "1 " + seed + "test"}) // That page alone is served without the session.
