@@ -62,6 +62,28 @@ func TestSharesAreWeightedMaxMin(t *testing.T) {
 	}
 }
 
+// A hostile neighbour keeps the holder's core busy for a minute, and holds the crawl up for the first seconds of that.
+func TestACrawlThatWaitedForTheCPUGetsItsShareBackThoughItsHolderStaysBusy(t *testing.T) {
+	p := plannerOf(64, "a", "b")
+	victim := &wire.Demand{Crawl: "victim", Weight: 1, Slots: 500, Limit: "cpu", CpuLoad: 0.05}
+	a, b := holds("a", victim), holds("b", wants("other", 1, 500), wants("third", 1, 500))
+	a.CpuLoad = 1
+	for now := 0.0; now < 6; now += reportInterval {
+		a.Flows = []*wire.FlowUsage{{Crawl: "victim", Busy: 10, Earned: 10, Full: true}}
+		round(p, now, a, b)
+	}
+	if g := grantFor(p, "a", "victim"); g.MaxRequests == 0 {
+		t.Fatalf("it was never limited on its holder: %v", g)
+	}
+	victim.Limit = "politeness"
+	for now := 6.0; now < 12; now += reportInterval {
+		obey(p, now, a, b)
+	}
+	if got := booked(p, "victim"); got < 0.98*128/3 {
+		t.Errorf("it has %.1f slots, and is owed %.1f", got, 128.0/3)
+	}
+}
+
 // What is booked and lies idle goes to the quickest crawl nearby, and not by weight.
 func TestCrawlThatWaitsForTheCPUIsBookedLittleMoreThanItUses(t *testing.T) {
 	p := plannerOf(64, "a")
