@@ -30,8 +30,8 @@ The checks also compared each replaced test with its old form. They found about 
 `TestRetriesOfManyScriptsDoNotSwellAWorker` failed once, with 321 of 320 MiB. The heap's aim of 262 MiB and the program's 47 resident MiB left 11 for what is allocated during a collection. Format 14 had as little room: it took 303 to 309 MiB in three runs, and format 15 took 297 to 319 in seven. A worker of less than about 440 MiB now aims 6% lower at most, and six runs took 290 to 308. All these runs were on busy cores. The cost in CPU was not timed, and no independent check has tried the change. `programBytes` still says 40 MiB, because the least memory that a worker accepts depends on it.
 
 ## What no check has tried
-- The mends of 5241 and of 5260 to 5263, and the last changes to the ledger's snapshots.
-- The fixes of 4401, 4405, 4702, 4703, 4807, 5121, 5122, 5126, 5127, 5129, 5131 and 5141 to 5145, other than by their own scripts and tests.
+- The partial mend of 5241, that of 5261, and the last changes to the ledger's snapshots.
+- The fixes of 4401, 4807, 5121, 5122, 5126, 5127, 5129, 5131 and 5141 to 5145, other than by their own scripts and tests.
 - A contained panic, on the real program.
 - The record of clients' calls against every promise, after the last fix.
 

@@ -292,3 +292,29 @@ func TestAPausedImportIsNotPublicUntilAllPartsOfItsRepeatHaveEnded(t *testing.T)
 		}
 	})
 }
+
+func TestThePartsOfAnEarlierTryDoNotCompleteARepeat(t *testing.T) {
+	t.Parallel()
+	inNewsroom(t, upkeep.DefaultPolicy(), func(n *newsroom) {
+		const early = "http://old.test/early"
+		o := n.offer(map[string]string{nameInPart(1): oldPage(early), nameInPart(2): oldPage("http://old.test/late")})
+		slow := n.importList(o, `, "part": 2, "parts": 2, "delay_ms": 2000`)
+		n.call("POST /v1/crawls/"+slow.ID+"/suspend", "", nil)
+		n.awaitImport(new(n.importList(o, `, "part": 1, "parts": 2`)), crawl.Finished)
+		n.edit(func() {
+			for path := range o.special {
+				o.broken[path] = http.StatusUnauthorized
+			}
+		})
+		n.call("POST /v1/crawls/"+slow.ID+"/resume", "", nil)
+		n.awaitImport(&slow, crawl.Paused)
+		n.awaitImport(new(n.importList(o, "")), crawl.Paused)
+		n.edit(func() { clear(o.broken) })
+		for part := 1; part <= 2; part++ {
+			n.awaitImport(new(n.importList(o, fmt.Sprintf(`, "part": %d, "parts": 2`, part))), crawl.Finished)
+			if time.Sleep(time.Minute); n.isPublic(early) != (part == 2) {
+				n.Errorf("after part %d the page is public: %v", part, part != 2)
+			}
+		}
+	})
+}

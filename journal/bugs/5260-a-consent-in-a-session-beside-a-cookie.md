@@ -10,6 +10,6 @@ Status: mended
 
 **Fix.** A page that goes without such a session is looked at too. If it is a notice, it is asked for again behind the notice, and any request behind a notice gets the session.
 
-**Cost.** Two requests and two captures for each page of such a site, and the warning `same_answer` or `cookies_forgotten`. Pages that a wall has turned away share a session.
+**Cost.** Two captures for each page of such a site. If each notice has a link of its own to accept it, a page takes 14 to 24 requests, and 6 pages took 91 s in place of 10. The crawl also has the warning `same_answer` or `cookies_forgotten`. Pages that a wall has turned away share a session.
 
 **Test.** `TestAConsentThatASiteKeepsInItsSessionReachesAllPages`.

@@ -77,14 +77,23 @@ func (s *Crawls) withholdWithList(t *Tx, id string, record *wire.CrawlRecord, he
 // isRepeatIncomplete reports whether a part belongs to the repeat of a cancelled import, and not all its fellows have been made.
 // A part that passes over all its files can end before the next is submitted.
 func isRepeatIncomplete(part *crawlState, siblings []*crawlState) bool {
-	made, isRepeat := map[int]bool{part.spec.Import.Part: true}, false
+	var replaced []*crawlState
 	for _, other := range siblings {
-		isRepeat = isRepeat || other.state() == crawl.Cancelled && other.head.Position.GetImport().GetAwaitsList()
-		if other.spec.Import.Parts == part.spec.Import.Parts {
+		if other.state() == crawl.Cancelled && other.head.Position.GetImport().GetAwaitsList() {
+			replaced = append(replaced, other)
+		}
+	}
+	made := map[int]bool{part.spec.Import.Part: true}
+	for _, other := range siblings {
+		// A part has not read the files that were left over by an import that overlaps it and is no older.
+		isOutdated := slices.ContainsFunc(replaced, func(r *crawlState) bool {
+			return r.record.Created >= other.record.Created && r.spec.Import.Overlaps(other.spec.Import)
+		})
+		if other.spec.Import.Parts == part.spec.Import.Parts && !isOutdated {
 			made[other.spec.Import.Part] = true
 		}
 	}
-	return isRepeat && len(made) < part.spec.Import.Parts
+	return len(replaced) > 0 && len(made) < part.spec.Import.Parts
 }
 
 func (s *Crawls) settleSibling(t *Tx, c *crawlState, signedIn bool) {
