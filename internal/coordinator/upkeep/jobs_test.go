@@ -108,3 +108,24 @@ func TestACrawlThatIsFilesBehindGetsHalfOfTheRunnersAfterTheOthers(t *testing.T)
 		}
 	})
 }
+
+func TestALongMergeHoldsUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		j := newJobs(Config{Policy: DefaultPolicy(), Term: &ledger.Term{}, Log: slog.New(slog.DiscardHandler)})
+		root := ledger.Root{Crawl: "c", State: crawl.Running, Record: &wire.CrawlRecord{}}
+		var starts []int64
+		for _, files := range []int64{20, 35, 1000} { // The first sixteen are volumes. No job ever ends.
+			for n := int64(len(root.Files)); n < files; n++ {
+				root.Files = append(root.Files, &wire.SealedFile{Object: fmt.Sprint(n), Start: n, Length: 1, Level: int32(1 - min(n/16, 1))})
+			}
+			root.Head = &wire.Head{Holder: "w", SealedBytes: files, Position: &wire.Position{ArchiveBytes: files}}
+			j.review(time.Now(), []ledger.Root{root})
+			for len(j.due) > 0 {
+				starts = append(starts, j.take(t.Context(), &wire.WorkRequest{Lease: "w", Runner: int32(len(starts))}).Merge[0].Start)
+			}
+		}
+		if slices.Sort(starts); !slices.Equal(starts, []int64{0, 16, 32, 48}) {
+			t.Errorf("the merges begin at %v", starts)
+		}
+	})
+}
