@@ -49,12 +49,13 @@ const (
 	Usage       = "usage"         // never falls, and ends with exactly the crawls' pages and bytes
 	Trail       = "audit trail"   // has one row for each confirmed change
 
-	Shares   = "shares" // these six are made only where the workload asks
+	Shares   = "shares" // these seven are made only where the workload asks
 	Starts   = "starts"
 	Stretch  = "stretch"
 	Recovery = "recovery"
 	Turns    = "turns"
 	Memory   = "memory"
+	Progress = "progress"
 )
 
 // takesEffect is how long the contract gives a change to reach the workers.

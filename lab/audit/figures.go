@@ -286,6 +286,10 @@ func (a *auditor) applyBars(r *Report) {
 		a.open(Recovery)
 		a.checkRecovery(r)
 	}
+	if bars.Standstill > 0 {
+		a.open(Progress)
+		a.checkStandstill()
+	}
 	if bars.Memory {
 		a.open(Memory)
 		for _, p := range a.Usage.Processes {
