@@ -211,6 +211,7 @@ So it is now about as fast as such a giant, with little to spare. One of 1,000 p
 
 Objects over 16 MiB therefore go up in [signed chunks](04-the-object-store.md). Ceph refuses a flipped bit in the first, a middle or the last one.
 Over HTTPS the library signs no chunks, and TLS alone protects them on their way.
+Uploads have since come to send their SHA-256 first, so large files were read twice again: see [486](486-sealing-without-rounds.md#reading-a-span-once).
 
 ### Could the garbage collector keep up?
 This is from the code, not from a run of that size. It has some 750 deletes and 670 reads to make each second. On a store that queues,

@@ -79,7 +79,8 @@ With 54 crawls on one machine, the jobs fell from 469 to none, and the reads in 
 - **Crowded addresses stall.** In the second run, one address served 1,400 requests in a minute and 76 in the next, and needed three minutes more to recover. Several addresses fell in the same minutes, and the sites logged normal times.
   Our guess is that their sites' VM stood still, so that the gate halved their widths, rested for 30 s and added one connection a second. We did not record the widths, so that is not proved. The third run had such falls at 2 of the 30 busiest addresses, and the second at about 12.
 - **A host that many crawls want can fall behind.** The third run's five unfinished crawls that the audit named were all in the group `popular`. We did not trace them.
-- **Proofs are 45% of the store's requests.** In eight seconds one gateway had 343 reads of the claim and its copies, among 750 requests. Each new connection needs one.
+- **Proofs are 45% of the store's requests.** In eight seconds one gateway had 343 reads of the claim and its copies, among 750 requests. We put them down to new connections, and were wrong. A later count on a mock store gave those about 2%.
+  Nearly all follow uploads, since a gateway must show the claim again after each answer that nothing else checks. So the guard stays as it is, and [borrowers make fewer uploads](485-spans-follow-the-bytes.md).
 - **The leader's profile is flat:** the ledger's log 10%, the collector 8%, the gate 8%, reports 6%, and 5% for a search through the idle runners of the index.
 - **Embeds before robots.txt** are at third parties that have just become popular, where another crawl's robots.txt will do. In the one that we traced, the embed's request was logged 7 ms before the end of its own page, so two servers' logs disagreed. We did not trace the others, nor the short rests.
 

@@ -19,6 +19,8 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 100 | [Fast crawls and large files are sealed where they lie](100-sealed-where-it-lies.md) |
 | 102 | [Fewer uploads on a large worker](102-fewer-uploads.md) |
 | 103 | [Equal payloads within a crawl are still stored twice](103-equal-payloads.md) |
+| 485 | [Spans follow the bytes, and not the borrowers](485-spans-follow-the-bytes.md) |
+| 486 | [Sealing without rounds](486-sealing-without-rounds.md) |
 
 | | The ledger and leases |
 |---|---|
