@@ -1,6 +1,6 @@
 # 3130. A divided crawl waits for its sealing
 
-Status: fixed
+Status: mended
 
 **Found by** [a run on 53 machines](../370-where-the-time-goes.md#one-crawl-of-20-million-seeds).
 

@@ -1,6 +1,6 @@
 # 4512. A divided crawl stands still for its sealing, and blames the store
 
-Status: fixed
+Status: mended
 
 **Found by** an independent check of sealing, which repeated [3130](3130-a-divided-crawl-waits-for-sealing.md) on three cores.
 
