@@ -5,7 +5,7 @@ package share
 //
 //   - A narrow crawl is being lent, and would fit whole on another worker.
 //   - Its holder has over twice the partitions of another worker, which is probably new.
-//   - Its holder's CPU is needed by a giant.
+//   - Its holder's CPU is needed by a giant, or its holder's machine is always late (sluggish.go).
 //   - No borrower can reach its holder, and it is owed much more than that can give.
 //   - Its holder reaches no site, or is starved of CPU, unlike most others.
 
@@ -98,7 +98,7 @@ func (p *Planner) findBlind(now time.Time) {
 }
 
 func (w *worker) ailing() bool {
-	return w.blind || w.starved || time.Duration(w.usage.GetStoreFailingMs())*time.Millisecond >= timing.SilentAfter
+	return w.blind || w.starved || w.sluggish || time.Duration(w.usage.GetStoreFailingMs())*time.Millisecond >= timing.SilentAfter
 }
 
 // watchLoans notes whether the crawl's loans lie idle while it takes all that it can at home.
@@ -136,7 +136,7 @@ func extremes(homes []*worker) (roomiest, emptiest *worker) {
 // betterHome returns the worker that the crawl should move to, or nil.
 func (a *account) betterHome(now time.Time, roomiest, emptiest *worker) *worker {
 	fits := func(w *worker) bool { return w != a.holder && w.vacancy > (1+margin)*a.target }
-	overloaded := a.holder.shedding || a.holder.partitions > 2*(emptiest.partitions+2)
+	overloaded := a.holder.shedding || a.holder.sluggish || a.holder.partitions > 2*(emptiest.partitions+2)
 	switch {
 	case now.Sub(a.fitted) > reactionTime && fits(roomiest):
 		return roomiest
@@ -157,7 +157,7 @@ func (a *account) countAsMoved() {
 
 // Load says how poor a home a worker would be for one more partition: about 1 when its own narrow
 // crawls take all its slots, its memory, or its CPU. Other work does not count, since that makes way.
-// It is infinite while the worker cannot fetch, and the largest finite number while only the store fails it.
+// It is infinite while the worker cannot fetch, and the largest finite number while it is sluggish, or only the store fails it.
 func (p *Planner) Load(id string) float64 {
 	w := p.byLease[id]
 	if w == nil {
