@@ -106,7 +106,7 @@ While the root waits, every part sends all its mail again five times a second, a
 
 **Tried and not kept:** [sealers that hurry](experiments/370-hurried-sealing.patch). On an uneven store each sealer had come down to one read at a time. With 16 more, the stall was half as long and the steady rate the same, in one run each. An independent check found that nothing bounded those reads across workers, so they could slow other crawls. Larger spans should help more.
 
-**A wrong guess.** We put the slow upload down to small receive buffers, and raised them. The third run's was as slow, on a coordinator whose host took 40% of its CPU, while the upload used under a tenth of a core. It gives way to the network every millisecond, which may be costly there.
+**A wrong guess.** We put the slow upload down to small receive buffers, and raised them. The third run's was as slow, on a coordinator whose host took 40% of its CPU, while the upload used under a tenth of a core. We then blamed its giving way to the network, which was [wrong too](491-why-a-seed-list-was-slow.md).
 
 ## The benchmark
 These are `lab run bench` on a VM of 32 cores that ran nothing else, in turn. Every audit passed.

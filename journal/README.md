@@ -275,7 +275,6 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 370 | [Where the time goes](370-where-the-time-goes.md) |
 | 371 | [Less for the gate to do at each host of a national crawl](371-less-for-the-gate.md) |
 | 372 | [Why a national crawl fetched only one page of each host](372-one-page-of-each-host.md) |
-| 490 | [The gate waits for memory](490-the-gate-waits-for-memory.md) |
 | 388 | [The last check of format 14](388-the-last-check-of-format-14.md) |
 | 275 | [A backlog keeps claims](275-a-backlog-keeps-claims.md) |
 | 293 | [A record of the links and embeds that scripts add](293-what-else-scripts-add.md) |
@@ -326,6 +325,9 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 476 | [Turns for far workers](476-turns-for-far-workers.md) |
 | 480 | [A crawl may take what its weight is worth](480-what-a-weight-is-worth.md) |
 | 481 | [Polite crawls on full cores](481-polite-crawls-on-full-cores.md) |
+| 490 | [The gate waits for memory](490-the-gate-waits-for-memory.md) |
+| 491 | [Why a list of 20 million seeds was slow](491-why-a-seed-list-was-slow.md) |
+| 492 | [The CPU of more workers, of the leader and of a URL](492-the-cpu-of-workers-and-the-leader.md) |
 | 500 | [A few pages are asked for twice, to find teasers](500-asking-twice-for-teasers.md) |
 | 501 | [A polite page is the first on its connection](501-a-page-is-first-on-its-connection.md) |
 
