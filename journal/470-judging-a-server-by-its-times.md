@@ -20,6 +20,7 @@ The gate did both (bugs 4505 to 4507). It compared a site with its neighbours, a
 | That must hold for 4 s after the first slow round of a second | A stall of any length makes only one or two rounds slow |
 | The halving goes by the connections in use | Halving a width of 22 does nothing for a server at which 12 are used |
 | If the next answers are not 1.4 times as quick, slowness is ignored for ten minutes. The ledger keeps that | A machine that its host pauses in bursts would be halved at each burst |
+| The same holds if the slowness returns while the width is still halved. Such a server also gets no trial until it has its connections back | A machine that is unevenly slow is often quicker by chance. With only the first rule, 25 of 40 such machines were halved again. Now none is |
 | The ledger keeps no times | A new leader cannot misjudge by what it has not measured. It is blind for four answers of each site |
 
 **Strain** bounds growth where slowness is blind. With 200 sites on a server that gives 20 answers a second, no site has four answers until the width is over 60. Crawls of one page each never have.

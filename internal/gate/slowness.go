@@ -18,8 +18,8 @@ const (
 	roundLasts, roundAnswers = time.Second, 6
 	// A verdict needs at least so long and so many after the first slow round.
 	slowFor, slowAnswers = 4 * time.Second, 16
-	// checkFor is the least time after a halving at which it is judged.
-	checkFor = 5 * time.Second
+	// A halving is judged by as many, over at least checkFor.
+	checkFor = 3 * time.Second
 	// futileFor is how long a halving that did not help is not repeated.
 	futileFor = 10 * time.Minute
 )
@@ -50,6 +50,7 @@ const (
 	calm       slownessPhase = iota
 	suspecting               // a round was slow, and none has been well since
 	checking                 // whether the halving has made the answers quicker
+	sparing                  // it has, or they were quicker by chance. Then the slowness may return while the width is still halved
 )
 
 // slowness follows how a server's answers compare with what is usual for their sites.
@@ -62,6 +63,7 @@ type slowness struct {
 	roundBegan instant
 
 	verdict   verdict // that is being checked
+	quickest  float64 // since then
 	nextAfter instant // no new suspicion begins before
 
 	futileUntil instant            // for the whole server
@@ -69,14 +71,16 @@ type slowness struct {
 }
 
 // isLearning reports whether answers may change what is usual. Otherwise slowness would hide itself.
-func (s *slowness) isLearning(now instant) bool { return s.phase == calm || now >= s.since+holdOff }
+func (s *slowness) isLearning(now instant) bool {
+	return s.phase == calm || s.phase == sparing || now >= s.since+holdOff
+}
 
 // hear takes in an answer that exceeded what is usual by so much.
 func (s *slowness) hear(now instant, a answer, excess float64) verdict {
-	if s.phase != calm && now >= s.since+holdOff { // Too few answers have come to tell.
+	if s.phase != calm && now >= s.since+holdOff { // The halving is over, or too few answers have come to tell.
 		s.enter(now, calm)
 	}
-	if s.phase == checking {
+	if s.phase >= checking {
 		return s.check(now, a, excess)
 	}
 	if now < max(s.nextAfter, s.futileUntil, s.futileAlone[a.tenant]) {
@@ -120,7 +124,7 @@ func (s *slowness) endRound(now instant) verdict {
 // narrowed is told what has been made of its verdict.
 func (s *slowness) narrowed(now instant, v verdict) {
 	s.enter(now, checking)
-	if s.verdict = v; !v.alone {
+	if s.verdict, s.quickest = v, v.excess; !v.alone {
 		s.nextAfter = now + holdOff
 	}
 }
@@ -136,13 +140,20 @@ func (s *slowness) check(now instant, a answer, excess float64) verdict {
 	if a.sentAt < s.since+halveEvery || v.alone && a.tenant != v.tenant {
 		return verdict{}
 	}
-	if s.heard.add(a.tenant, excess); now < s.since+checkFor || s.heard.answers < slowAnswers {
+	if s.round.answers == 0 {
+		s.roundBegan = now
+	}
+	if s.round.add(excess); now < s.roundBegan+checkFor || s.round.answers < slowAnswers {
 		return verdict{}
 	}
-	after := s.heard.mean()
-	if s.enter(now, calm); after < v.excess-clearly {
+	after := s.round
+	if s.round = (score{}); s.hasHelped(after) {
+		if s.phase, s.quickest = sparing, min(s.quickest, after.mean()); v.alone { // The others' answers must be watched meanwhile.
+			s.enter(now, calm)
+		}
 		return verdict{}
 	}
+	s.enter(now, calm)
 	if v.alone {
 		if s.futileAlone == nil {
 			s.futileAlone = map[string]instant{}
@@ -152,6 +163,16 @@ func (s *slowness) check(now instant, a answer, excess float64) verdict {
 	} else {
 		s.futileUntil = now + futileFor
 	}
-	v.do, v.reason, v.excess = report, DidNotHelp, after
+	v.do, v.reason, v.excess = report, DidNotHelp, after.mean()
 	return v
+}
+
+// hasHelped judges a halving by some later answers. If our requests still queue at the server, half as many
+// wait half as long, or less. And they wait no longer later, since the width stays the same.
+func (s *slowness) hasHelped(after score) bool {
+	gain := s.verdict.excess - after.mean()
+	if after.hasDoubled() {
+		return gain >= doubled && after.mean() < s.quickest+clearly
+	}
+	return gain >= clearly || s.phase == sparing
 }

@@ -256,3 +256,23 @@ func TestARefusalBringsASecondsRestToAFastCrawlAndItsTenantsNext(t *testing.T) {
 		t.Errorf("ten minutes later a crawl made %.0f requests in 10 s", s.requests(last, 0, s.now))
 	}
 }
+
+// Such a machine is often quicker after a halving, or during a trial, by chance.
+func TestAMachineThatIsUnevenlySlowForMinutesIsHalvedOnce(t *testing.T) {
+	for seed := range uint64(12) {
+		s, start := platform(t, seed)
+		var delay, until time.Duration
+		start(60, site{latency: 150 * ms, shape: func(work time.Duration, _ bool, _ int) time.Duration {
+			if s.now > until {
+				delay, until = pick(s, 0, 300*ms, second, 3*second, 6*second), s.now+s.between(second, 6*second)
+			}
+			if s.now < 80*second || s.now > 4*time.Minute {
+				return work
+			}
+			return work + delay
+		}}, article(0))
+		if s.run(5 * time.Minute); len(s.halvings()) > 1 {
+			t.Errorf("seed %d: %v", seed, s.changed(Slow, Strained, DidNotHelp))
+		}
+	}
+}

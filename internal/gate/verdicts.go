@@ -146,7 +146,9 @@ func (g *Gate) observe(w *width, at commons, a answer, sources ...*usual) {
 			u.learn(g.now, a.took)
 		}
 	}
-	if isLearning || w.strain.phase >= easing {
+	// A server that is slow by itself may be so unevenly, which can fool a trial. It gets none until it has its connections back.
+	isExcused := g.now < w.slowness.futileUntil && w.halvedFrom > 0
+	if isLearning && !isExcused || w.strain.phase >= easing {
 		g.apply(w, at, w.strain.hear(g.now, a, isFirst, w.connections))
 	} else {
 		w.strain.yield(g.now, 0)
