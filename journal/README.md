@@ -330,6 +330,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 492 | [The CPU of more workers, of the leader and of a URL](492-the-cpu-of-workers-and-the-leader.md) |
 | 500 | [A few pages are asked for twice, to find teasers](500-asking-twice-for-teasers.md) |
 | 501 | [A polite page is the first on its connection](501-a-page-is-first-on-its-connection.md) |
+| 502 | [Where the CPU of a WordPress page's render goes](502-where-a-wordpress-render-goes.md) |
 
 ## Bugs
 Each bug that was known at format 8 or found since has a file in [bugs](bugs). An earlier one stands at the end of the decision that it changed. "Open" there means open at the time; the [known issues](../docs/known-issues.md) are those of today.

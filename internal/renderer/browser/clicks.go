@@ -208,7 +208,7 @@ func pageOf(url string) string {
 
 // scrollAfter brings into view what a click may have left waiting for that, and goes through the boxes that it has opened.
 func (r *reader) scrollAfter(c *control, asked bool) (moved bool) {
-	if c.rank <= rankConsent {
+	if c.rank <= rankConsent && (asked || !c.IsField) { // A consent may free what loads on scrolling, anywhere in the page.
 		r.evaluate("__fairshare.scrollAnew()", nil)
 		r.run(stepTime)
 		r.scroll()

@@ -11,6 +11,7 @@ type description struct {
 	Link        string
 	Script      string // that a link runs in place of an address
 	Fills       bool   // It submits a form that has fields to fill in.
+	IsField     bool   // It is a box to tick in a form for a message, such as "Remember my name".
 	Nofollow    bool
 	Peers       int  // the members of its family nearby, with itself
 	Scale       bool // It is a number among peers that do not show which of them is the present page.

@@ -111,6 +111,7 @@
       link: address(e).slice(0, 4096),
       script: script(e),
       fills: e.type === "submit" && !!e.form && !!first(e.form, "textarea,input:read-write"),
+      isField: e.type === "checkbox" && !!e.form && !!first(e.form, "textarea"),
       nofollow: /nofollow|none/i.test(e.rel + robots),
       peers: peers.length,
       scale: /^\d+$/.test(label(e)) && isScale(peers),
