@@ -8,7 +8,7 @@ cluster:
    flags: [--seal-size=150KB, --seal-age=12s, --gc-grace=5s, --gc-period=2s, --keep-ended=15s]}
 tenants: {count: 9}
 watch: {status: 500ms, partitions: 1s, list: 1s, download: 700ms, hedge: 500ms, outputs: 0.25, webhooks: true}
-judge: {memory: true, fenced: true, collected: true, share_5m: 0.9, known: {shares: {issue: 713, floor: 0.81}}}
+judge: {memory: true, fenced: true, collected: true, share_5m: 0.9, known: {shares: {issue: 713, floor: 0.818}}}
 
 groups:
   - {name: giant, count: 2, background: true, weight: 10..60, site: {hosts: 120, tls: 1, latency_ms: 1500..3000, kb: 3}}

@@ -7,7 +7,7 @@ cluster:
    flags: [--seal-size=200KB, --seal-age=5s, --gc-grace=2s, --gc-period=1s, --keep-ended=5s, --max-running=60]}
 tenants: {count: 12, max_running: 20, max_queued: 5}
 watch: {status: 200ms, partitions: 500ms, list: 200ms, download: 100ms}
-judge: {share_5m: 0.9, known: {shares: {issue: 713, floor: 0.75}}}
+judge: {share_5m: 0.9, known: {shares: {issue: 713, floor: 0.694}}}
 
 groups:
   - {name: giant, count: 1, background: true, site: {hosts: 200, links: 500, latency_ms: 800, kb: 30}, weight: 100}

@@ -5,7 +5,7 @@ seed: 2702
 cluster: {coordinators: 3, workers: 6, racks: 3, slots: 16, memory_mib: 256, flags: [--seal-size=40MB, --seal-age=170s, --gc-grace=3s, --gc-period=2s, --keep-ended=4s]}
 tenants: {count: 6}
 watch: {status: 500ms, partitions: 1s, list: 100ms, download: 400ms, exports: 1}
-judge: {memory: true, share_5m: 0.9, known: {shares: {issue: 713, floor: 0.75}}}
+judge: {memory: true, share_5m: 0.9, known: {shares: {issue: 713, floor: 0.856}}}
 
 groups:
   - {name: giant, count: 1, background: true, site: {hosts: 300, links: 200, latency_ms: 500, kb: 40}, weight: 60}

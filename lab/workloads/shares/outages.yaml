@@ -4,7 +4,7 @@ warmup: 20s
 duration: 330s
 cluster: {coordinators: 3, workers: 6, racks: 3, slots: 32}
 watch: {status: 1s, partitions: 2s}
-judge: {share_5m: 0.9, known: {shares: {issue: 713, floor: 0.81}}}
+judge: {share_5m: 0.9, known: {shares: {issue: 713, floor: 0.86}}}
 
 groups:
   - {name: giant, count: 2, background: true, site: {hosts: 250, links: 20, latency_ms: 1500..2500, kb: 2}, weight: 10..100}
