@@ -7,9 +7,11 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/harborlight/fairshare/lab/record"
+	"github.com/harborlight/fairshare/lab/web"
 )
 
 type address struct {
@@ -47,17 +49,33 @@ func (a *auditor) gatherAddresses() {
 			s.address.crawls = append(s.address.crawls, s)
 		}
 	}
+	stalls := map[string][]web.Stall{}
+	for _, stall := range a.Log.Stalls {
+		stalls[stall.Server] = append(stalls[stall.Server], stall)
+	}
 	each(a.addresses, func(d *address) {
-		d.readLog()
+		d.readLog(stalls)
 		d.findHalvings()
 	})
 	slices.SortStableFunc(a.addresses, func(a, b *address) int { return len(b.answers) - len(a.answers) })
 }
 
-func (d *address) readLog() {
+// unseenWait is for how long a request will on average have waited, if its server first saw it on waking from a stall.
+func unseenWait(stalls []web.Stall, seen time.Duration) time.Duration {
+	const waking = 50 * time.Millisecond
+	i := sort.Search(len(stalls), func(i int) bool { return stalls[i].Until+waking >= seen })
+	if i == len(stalls) || seen < stalls[i].Until-waking {
+		return 0
+	}
+	return (stalls[i].Until - stalls[i].From) / 2
+}
+
+// readLog takes each server's stalls, in order.
+func (d *address) readLog(stalls map[string][]web.Stall) {
 	const noise = 25 * time.Millisecond // shorter times vary as much with the lab's machine
 	var starts []time.Duration
 	for _, s := range d.crawls {
+		own := stalls[s.servedBy()]
 		for _, r := range s.requests {
 			if r.Ref.ThirdParty() || r.Aborted {
 				continue
@@ -66,7 +84,7 @@ func (d *address) readLog() {
 			starts = append(starts, r.Start)
 			d.answers = append(d.answers, answer{
 				start: r.Start, end: r.End, site: int(r.Site), host: r.Ref.Host(),
-				refused: r.Status == 429 || r.Status == 503, slow: r.End-r.Start >= 2*usual,
+				refused: r.Status == 429 || r.Status == 503, slow: unseenWait(own, r.Start)+r.End-r.Start >= 2*usual,
 			})
 		}
 	}
@@ -79,12 +97,13 @@ func (d *address) readLog() {
 }
 
 // findHalvings takes one to be due when two of the hosts refuse within ten seconds, since one site's trouble is its own. One is
-// also due when most of the last answers have come to take twice as long as their sites' usual. None is due during another's hold.
+// also due once, when most answers have taken twice their sites' usual time for five seconds. None is due during another's hold.
 func (d *address) findHalvings() {
-	const latest = 16
+	const latest, slowFor = 16, 5 * time.Second
 	var (
 		refusal    = answer{end: -never}
 		slow, peak int
+		slowAt     = never // when a halving for slowness falls due
 		wasSlow    bool
 		held       time.Duration
 	)
@@ -96,9 +115,14 @@ func (d *address) findHalvings() {
 			slow--
 		}
 		isSlow := 2*slow > latest
+		if !isSlow {
+			slowAt = never
+		} else if !wasSlow {
+			slowAt = r.end + slowFor
+		}
 		refuses := r.refused && r.end < refusal.end+aftermath && (r.site != refusal.site || r.host != refusal.host)
-		if peak = max(peak, r.open); r.end >= held && (refuses || isSlow && !wasSlow) {
-			d.halvings, held = append(d.halvings, halving{r.end, peak}), r.end+holdAfterTrouble
+		if peak = max(peak, r.open); r.end >= held && (refuses || r.end >= slowAt) {
+			d.halvings, held, slowAt = append(d.halvings, halving{r.end, peak}), r.end+holdAfterTrouble, never
 		}
 		if wasSlow = isSlow; r.refused {
 			refusal = r
@@ -117,7 +141,7 @@ func (a *auditor) divideAddress(d *address) {
 	eachTick(d.crawls, func(n int, claims []claim) {
 		var wanted float64
 		for i, c := range claims {
-			claims[i].demand = max(0, c.demand-float64(c.story.usage.foreign[c.i]))
+			claims[i].demand = max(0, c.demand-float64(c.story.usage.foreign[c.i])) * c.story.connectionsPerSlot(timeOf(n))
 			wanted += claims[i].demand
 		}
 		if len(due) > 0 && due[0].at < timeOf(n) {
@@ -132,9 +156,19 @@ func (a *auditor) divideAddress(d *address) {
 		}
 		a.divide(claims, width)
 		for _, c := range claims {
-			c.story.usage.demand[c.i] -= float32(c.demand - c.part)
+			c.story.usage.demand[c.i] -= float32((c.demand - c.part) / c.story.connectionsPerSlot(timeOf(n)))
 		}
 	})
+}
+
+// connectionsPerSlot is more than one, since a request keeps its connection to an address during its rest, for up to a second.
+func (s *story) connectionsPerSlot(t time.Duration) float64 {
+	if !s.predictable() {
+		return 1
+	}
+	took := s.site.Latency(t - s.usage.siteBorn)
+	rest := min(s.rest(restAfter(s.termsAt(t), took)), time.Second)
+	return 1 + float64(rest)/float64(took+s.usage.roundTrip)
 }
 
 // crowdedAt reports whether more hosts wanted the address than it has connections to begin with.

@@ -41,12 +41,22 @@ func TestTheOperatorsCeilingLowersWhatIsOwed(t *testing.T) {
 	}
 }
 
+func TestAConnectionToAnAddressRestsForUpToASecond(t *testing.T) {
+	// Each crawl asks every 4 s, which together occupies 16 connections.
+	for flag, want := range map[string]float64{"--max-width=16": 1, "--max-width=20": 0.8} {
+		m := neighbours(func(int) int { return 8 }, untouched)
+		for _, c := range m.Crawls {
+			c.Plan.Delay = 2 * time.Second
+		}
+		m.Workload.Cluster.Flags = []string{flag}
+		near(t, "the share with "+flag, Judge(&m.Run).Share5m.Least, want, 0.015)
+	}
+}
+
 func TestOnlyAHalvingThatTheSitesCalledForIsExcused(t *testing.T) {
 	halvedTo := func(least int) func(int) int {
 		return func(second int) int {
-			if second == 99 { // which leaves room for slow answers
-				return 0
-			} else if second <= 100 {
+			if second <= 100 {
 				return 32
 			}
 			return min(32, least+max(0, second-130))
@@ -59,11 +69,6 @@ func TestOnlyAHalvingThatTheSitesCalledForIsExcused(t *testing.T) {
 			}
 		}
 	}
-	slowDown := func(second, _ int, r *web.Request) {
-		if second == 100 {
-			r.Start -= time.Second
-		}
-	}
 	for name, test := range map[string]struct {
 		width  int
 		doctor func(int, int, *web.Request)
@@ -73,7 +78,6 @@ func TestOnlyAHalvingThatTheSitesCalledForIsExcused(t *testing.T) {
 		"without cause":          {16, untouched, 0, 0.937},
 		"one site refuses":       {16, refuse(1), 0, 0.937},
 		"two sites refuse":       {16, refuse(2), 1, 1},
-		"twice as slow":          {16, slowDown, 1, 1},
 		"halved more than twice": {2, refuse(32), 1, 0.915},
 	} {
 		report := Judge(&neighbours(halvedTo(test.width), test.doctor).Run)
@@ -81,5 +85,33 @@ func TestOnlyAHalvingThatTheSitesCalledForIsExcused(t *testing.T) {
 			t.Errorf("%s: halvings were due at %v", name, due)
 		}
 		near(t, name, report.Share5m.Fractions.Quantile(0.5), test.share, 0.01)
+	}
+}
+
+func TestSlownessIsDueOneHalvingOnceItHasLasted(t *testing.T) {
+	for name, test := range map[string]struct {
+		seconds      int
+		takes, stall time.Duration // of which the site sees only the first
+		due          int
+	}{
+		"twice as slow":             {10, 2 * time.Second, 0, 1},
+		"a little slower":           {10, 1900 * ms, 0, 0},
+		"for a moment":              {3, 2 * time.Second, 0, 0},
+		"for two minutes":           {120, 2 * time.Second, 0, 1},
+		"with the server's stalls":  {10, 1600 * ms, 900 * ms, 1},
+		"with the server's hiccups": {10, 1600 * ms, 300 * ms, 0},
+	} {
+		m := neighbours(func(int) int { return 32 }, func(second, _ int, r *web.Request) {
+			if 100 <= second && second < 100+test.seconds {
+				r.End = r.Start + test.takes
+			}
+		})
+		for second := range time.Duration(test.seconds) {
+			woke := (100 + second) * time.Second
+			m.Log.Stalls = append(m.Log.Stalls, web.Stall{From: woke - test.stall, Until: woke})
+		}
+		if due := Judge(&m.Run).Tail.Addresses[0].DueHalvings; len(due) != test.due {
+			t.Errorf("%s: halvings were due at %v", name, due)
+		}
 	}
 }
