@@ -1,6 +1,6 @@
 # 5380. An upload pays for its waits
 
-Status: fixed
+Status: mended
 
 **Found by** [a run on 53 machines](../370-where-the-time-goes.md#one-crawl-of-20-million-seeds).
 
