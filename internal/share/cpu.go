@@ -10,6 +10,7 @@ package share
 import (
 	"math"
 	"slices"
+	"time"
 )
 
 const (
@@ -34,9 +35,9 @@ const (
 	// The offer grows twice as fast after easeSeconds of ample idle time, three times after twice that, and so on.
 	easeSeconds = 3.0
 
-	// On busy cores the offer grows by only probePace in a request's time. A faster rise would be far past what the cores
-	// can bear before that showed, and would be followed by a fall to a quarter.
-	probePace = 0.08
+	// For waryTime after small crawls have been behind, the offer grows by only probePace in a request's time, unless the cores are
+	// mostly idle. Their use follows a rise at once, and would be far past what the cores can bear before that showed.
+	waryTime, probePace = 20 * time.Second, 0.08
 
 	// A crawl is costly if its responses take costlyFrom times the usual CPU, over about costRequests of them.
 	costlyFrom, costRequests = 4, 50
@@ -52,7 +53,7 @@ const (
 )
 
 // offerSlots decides how many slots each worker offers.
-func (p *Planner) offerSlots(elapsed float64) {
+func (p *Planner) offerSlots(now time.Time, elapsed float64) {
 	var slotSeconds, shares float64
 	for _, a := range p.accounts {
 		slotSeconds, shares = slotSeconds+a.share*a.latency(), shares+a.share
@@ -67,6 +68,9 @@ func (p *Planner) offerSlots(elapsed float64) {
 		if w.ease += elapsed; w.usage.CpuIdle < ampleIdle || w.usage.CpuWaitS > loneWait || w.usage.Behind > 0 {
 			w.ease = 0
 		}
+		if w.usage.Behind > 0 {
+			w.waryUntil = now.Add(waryTime)
+		}
 		if w.full += elapsed; w.usage.CpuIdle >= ampleIdle && w.usage.Behind < bearableBehind {
 			w.full = 0
 		}
@@ -77,7 +81,7 @@ func (p *Planner) offerSlots(elapsed float64) {
 		}
 	}
 	for _, workers := range sharing {
-		shared := pressureOn(workers)
+		shared := pressureOn(now, workers)
 		withhold(workers, shared, step)
 		for _, w := range workers {
 			if w.lone += elapsed; w.usage.CpuWaitS < max(loneWait, loneFactor*shared.wait) {
@@ -94,12 +98,13 @@ type pressure struct {
 	wait   float64 // seconds, as far as they count
 	idle   float64 // the part of the cores' time
 	behind float64 // the part of their small crawls
+	wary   bool    // some have lately been behind
 	brief  bool    // the cores have had time to spare until just now
 	part   float64 // of the cores' time, what the workers use; 0 if that is unknown, or does not matter
 }
 
 // pressureOn takes workers that share cores.
-func pressureOn(workers []*worker) (p pressure) {
+func pressureOn(now time.Time, workers []*worker) (p pressure) {
 	lenders := slices.DeleteFunc(slices.Clone(workers), func(w *worker) bool { return !w.lends() })
 	if len(lenders) < 3 { // One sick worker cannot move the median of three.
 		lenders = workers
@@ -109,9 +114,17 @@ func pressureOn(workers []*worker) (p pressure) {
 	p.behind = median(workers, func(w *worker) float64 { return w.usage.Behind })
 	p.brief = median(workers, func(w *worker) float64 { return w.full }) <= shortSeconds
 	for _, w := range workers {
-		p.part += w.usage.CpuPart
+		p.part, p.wary = p.part+w.usage.CpuPart, p.wary || now.Before(w.waryUntil)
 	}
 	return p
+}
+
+// pace is the part by which an offer that is bearable grows in a request's time.
+func (p pressure) pace() float64 {
+	if p.wary {
+		return probePace + 2*p.idle*p.idle
+	}
+	return 0.25 + 2*p.idle
 }
 
 // weighCosts has a costly crawl served by its CPU and not by its slots, or all others would lose slots for its sake.
@@ -216,7 +229,7 @@ func withhold(workers []*worker, p pressure, step float64) {
 	case p.brief && offered == slots:
 	case excess <= 1:
 		ease := median(workers, func(w *worker) float64 { return w.ease })
-		offered *= math.Exp(min((1-excess)*(probePace+2*p.idle*p.idle)*(1+ease/easeSeconds)*step, 0.25))
+		offered *= math.Exp(min((1-excess)*p.pace()*(1+ease/easeSeconds)*step, 0.25))
 	case p.behind == 0 && 0 < p.part && p.part < leastPart:
 		offered *= math.Exp(min((1-p.part/leastPart)*step, 0.25))
 	default:
