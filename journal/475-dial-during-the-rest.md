@@ -35,7 +35,7 @@ The last row was 62 to 67 ms before each polite page needed a new connection. Re
 
 ## A new connection also lengthened the rest
 A short rest is three times the server's time, which is the request's time less a round trip. A connection's first request had nothing taken off, since one handshake may be far off ([715](bugs/715-short-rests.md)). So each new connection cost three more round trips before the next embed.
-The worker now remembers the shortest round trip of all of a crawl's connections to an origin. Only the very first request has nothing taken off. That is also safer: a connection whose few samples all met a queue or a pause used to shorten its rests by three times that delay.
+The worker now remembers the shortest round trip of all of a crawl's connections to an origin. Only the very first request has nothing taken off. That is also safer: a connection whose few samples all met a queue or a pause used to shorten its rests by three times that delay ([5320](bugs/5320-slow-handshakes-shorten-rests.md)).
 
 ## Where the rest of the loss goes
 We had the workers log four times for each request of the group `steady` in `real-target`, and joined those with the sites' log. The network had no delay.

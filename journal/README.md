@@ -323,6 +323,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 470 | [Judging a server by its times](470-judging-a-server-by-its-times.md) |
 | 475 | [Dial during the rest](475-dial-during-the-rest.md) |
 | 476 | [Turns for far workers](476-turns-for-far-workers.md) |
+| 477 | [Why the slowest small crawls are slow](477-the-slowest-small-crawls.md) |
 | 480 | [A crawl may take what its weight is worth](480-what-a-weight-is-worth.md) |
 | 481 | [Polite crawls on full cores](481-polite-crawls-on-full-cores.md) |
 | 490 | [The gate waits for memory](490-the-gate-waits-for-memory.md) |

@@ -15,7 +15,7 @@ Still wrong: Shares fall short on 1,000 workers, on busy cores, and at shared ho
 **Fix.** A crawl's place in that order now counts its tenant's smaller crawls on the same holder too. The crawl of 16 connections then kept 96%.
 
 The second cause grew worse with format 11, and [a brake](../188-a-brake-for-heavy-tenants.md) mends it: the polite crawls keep 98%. Two threads for each worker did as much in one run, but that only gives the workers more cores.
-The miss on 1,000 workers was not reproduced, since those need 25 cores. Nothing was tried for shared hosts.
+The miss on 1,000 workers was not reproduced, since those need 25 cores. [477](../477-the-slowest-small-crawls.md#short-crawls-at-a-full-host) traces those at shared hosts.
 
 [Three runs of the design target](../370-where-the-time-goes.md#what-stands-in-the-way) show it on 1,000 workers, with crowded addresses that stall for minutes.
 

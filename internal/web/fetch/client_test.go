@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/sys/growth"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func newClient(t testing.TB, cfg Config) *Client {
@@ -373,6 +374,17 @@ func BenchmarkFetch(b *testing.B) {
 			response.Body.Close()
 		}
 	})
+}
+
+func TestARestIsWholeAlthoughEveryRoundTripThatWasMeasuredIsSlow(t *testing.T) {
+	const server, way, measured = 30 * time.Millisecond, 3 * time.Millisecond, 40 * time.Millisecond
+	client := newClient(t, Config{})
+	client.leastRoundTrip(&conn{}, measured)
+	var breach error
+	if took := serverTime(server+way, client.leastRoundTrip(&conn{}, measured)); took < server {
+		breach = fmt.Errorf("the request counts as %v of the server's %v", took, server)
+	}
+	knownbug.Shows(t, "5320", breach)
 }
 
 func TestASlowHandshakeShortensNoRest(t *testing.T) {
