@@ -276,3 +276,22 @@ func TestAMachineThatIsUnevenlySlowForMinutesIsHalvedOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestOneTenantsSlowerSitesDoNotHalveAServerThatWasOnceStrained(t *testing.T) {
+	s, start := platform(t, 1)
+	weak := &server{cores: make([]time.Duration, 4)}
+	small := simCrawl{Policy: polite, embedDelay: 30 * ms, pages: 2}
+	s.every(80*ms, func() bool {
+		start(1, site{latency: 200 * ms, server: weak}, small)
+		return s.now < time.Minute
+	})
+	s.run(3 * time.Minute)
+	before := len(s.halvings())
+	start(12, site{latency: 200 * ms}, article(0))
+	s.run(30 * second)
+	s.tenants = []string{"slow"}
+	start(200, site{latency: 2 * second}, simCrawl{Policy: polite, embedDelay: 30 * ms, pages: 4})
+	if s.run(2 * time.Minute); len(s.changed(Strained)) == 0 || len(s.halvings()) > before {
+		t.Error(s.changes)
+	}
+}

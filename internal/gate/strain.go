@@ -36,6 +36,7 @@ type strain struct {
 	phase            strainPhase
 	since            instant
 	heard            score    // in this stretch
+	doubted          scores   // the same over the lowest level, while it is doubting
 	samples, earlier []answer // of this stretch and the last, unless it is only watching
 
 	// Otherwise a turn from front pages to others, or from pictures to pages, would set off a trial.
@@ -80,6 +81,9 @@ func (s *strain) hear(now instant, a answer, isFirst bool, width int) verdict {
 	if s.heard.add(a.took - t.took); s.phase != watching {
 		s.samples = append(s.samples, a)
 	}
+	if s.phase == doubting {
+		s.doubted.add(a.tenant, a.took-t.took-s.lowest)
+	}
 	if n := s.heard.answers; n >= stretchAnswers && lasted >= stretchLasts || n >= fewAnswers && lasted >= fewLast {
 		return s.endStretch(now, width)
 	}
@@ -87,7 +91,7 @@ func (s *strain) hear(now instant, a answer, isFirst bool, width int) verdict {
 }
 
 func (s *strain) enter(now instant, phase strainPhase) {
-	s.phase, s.since, s.heard, s.samples, s.earlier = phase, now, score{}, nil, s.samples
+	s.phase, s.since, s.heard, s.doubted, s.samples, s.earlier = phase, now, score{}, scores{}, nil, s.samples
 	if phase == watching {
 		s.earlier = nil
 	}
@@ -126,7 +130,7 @@ func (s *strain) endStretch(now instant, width int) verdict {
 		v.tried = true
 		return v
 	}
-	wasDoubting := s.phase == doubting
+	wasDoubting, doubted := s.phase == doubting, s.doubted
 	s.enter(now, watching)
 	s.level = heard.mean()
 	over := s.level - s.lowest
@@ -144,7 +148,9 @@ func (s *strain) endStretch(now instant, width int) verdict {
 		s.lowest, s.quickAt = s.level, width
 		return verdict{}
 	case wasDoubting && now < s.provenUntil:
-		return verdict{do: narrow, reason: Strained, excess: over}
+		if v := doubted.blame(Strained, clearly); !v.alone || len(doubted.byTenant) == 1 { // Otherwise one tenant may have come with slower sites.
+			return v
+		}
 	}
 	if !wasDoubting {
 		s.phase = doubting

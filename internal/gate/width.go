@@ -153,7 +153,7 @@ func (g *Gate) refuse(w *width, seen instant) {
 // halve narrows a width to so many connections, for trouble that was seen at the given time.
 func (g *Gate) halve(w *width, to int, seen instant, change WidthChange) {
 	if change.To = to; to < change.From {
-		w.halvedFrom = max(w.halvedFrom, w.connections)
+		w.halvedFrom = max(w.halvedFrom, min(w.connections, 2*to))
 		g.Changed(change)
 	}
 	w.connections, w.halvedAt, w.growAt, w.trialUntil = to, g.now, max(w.growAt, seen+holdOff), 0
