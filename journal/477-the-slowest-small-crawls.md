@@ -44,6 +44,8 @@ In the gate's simulation, crawls of nine requests and weights of 1 to 10 arrive 
 | the same, and no crawl takes all its URLs in one turn | 10 | 47% | 107 s |
 | it takes about 40 ms, and the site needs 8 s for each answer for 40 s | 61 | 14% | 229 s |
 
+On real processes, with that group alone, the seed 71006 and 30 ms between all nodes, the worst of 12 crawls had 64.5% of its turns, and the median 89.4%.
+
 There are two causes, and we mended neither.
 - **Where handovers are slow, a short crawl takes all its URLs in one turn,** and leaves before it has paid. The others wait for that, and a crawl of nine requests cannot average it out. The remedies gain a few points, and lengthen the slowest lives.
 - **A crawl pays for the host's time, also if the site stalled during its turn.** One answer of 8 s costs it 42 turns, which at weight 1 is minutes. That is what keeps a tenant whose requests hang from taking the host. The gate cannot tell the two apart when it charges. In the run at full size two machines of sites stood nearly still from 120 to 200 s, and the worst crawl's stop began at 162 s. We do not know whether its site was on one of them.
