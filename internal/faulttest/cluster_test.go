@@ -221,7 +221,7 @@ func (c *cluster) newCoordinator(p *process, server *rpctest.Server) (run func()
 func (c *cluster) newWorker(p *process, server *rpctest.Server) (run func() error) {
 	cfg := worker.Config{
 		Name: p.node, Dir: filepath.Join(c.dir, p.id), Advertise: p.node + nodePort,
-		Slots: c.slots, MemoryBytes: c.memoryBytes, ExtentBytes: c.extentBytes, Log: c.log.With("node", p.id),
+		Slots: c.slots, MemoryBytes: c.memoryBytes, ExtentBytes: c.extentBytes, LooseMailBytes: 400, Log: c.log.With("node", p.id),
 	}
 	for _, node := range c.coordinators {
 		cfg.Join = append(cfg.Join, node+apiPort)

@@ -37,7 +37,7 @@ type PendingCommit struct {
 	sweep     *wire.Sweep
 	adopted   []*wire.AdoptedPart
 	part      *wire.PartState
-	outbox    []*wire.Batch
+	mail      pendingMail
 	frontier  *frontier.PendingCommit // nil if the position stays
 	keep      int                     // pieces of the log
 	landed    bool                    // the partition's mu guards it
@@ -188,7 +188,7 @@ func (c *PendingCommit) Prepare(ctx context.Context) (err error) {
 }
 
 // Size is about how much Write adds to a pack beside records.
-func (c *PendingCommit) Size() int64 { return c.looseBytes + int64(len(c.data)) }
+func (c *PendingCommit) Size() int64 { return c.looseBytes + int64(len(c.data)) + c.mail.bytes }
 
 // Records returns those that are yet to be stored.
 func (c *PendingCommit) Records() []pack.Run { return c.changes.records }
@@ -232,9 +232,10 @@ func (c *PendingCommit) Write(w *pack.Writer) *wire.Commit {
 
 	entry := &wire.LogEntry{
 		Sequence: position.Sequence, Frontier: c.data, Objects: slices.Concat(c.frontier.Objects, spilled), ObjectShelves: c.frontier.Shelves,
-		Novelty: c.novelty, Adopted: c.adopted, Part: c.part, Outbox: c.outbox, Held: c.held, BacklogNotes: c.notes,
+		Novelty: c.novelty, Adopted: c.adopted, Part: c.part, Held: c.held, BacklogNotes: c.notes,
 		Spans: added, Moved: c.changes.moved, Seeds: c.changes.seeds, Robots: c.robots, Hosts: c.hosts, Cookies: c.cookies, Redirects: c.redirects, Renders: c.renders.Entry, Sweep: c.sweep,
 	}
+	fresh = append(fresh, c.mail.write(w, entry, c.keep == 0)...)
 	if c.keep == 0 {
 		spans := c.spans.all()
 		if c.moved.count > 0 {

@@ -45,6 +45,9 @@ type Config struct {
 	// Garbled, unless nil, is told when reads of one object have each brought other bytes.
 	Garbled func()
 
+	// LooseMailBytes is zero, but for simulations with little mail: see looseMailBytes.
+	LooseMailBytes int64
+
 	// AdServers are the hosts that count as advertising.
 	AdServers adservers.List
 	// SamplesAtOnce lets a test of sampling do without the pages of rendering.SampleAfter.

@@ -109,7 +109,7 @@ func (b *bench) assignment() *wire.Assignment {
 }
 
 func (b *bench) open() (*Partition, error) {
-	cfg := Config{Store: b.store, Pool: b.pool, Memory: b.memory.Open("", func() { b.woken.Store(true) }), Patterns: crawl.NewPatternCache(1 << 20), Agent: b.agent,
+	cfg := Config{LooseMailBytes: 1000, Store: b.store, Pool: b.pool, Memory: b.memory.Open("", func() { b.woken.Store(true) }), Patterns: crawl.NewPatternCache(1 << 20), Agent: b.agent,
 		NewName: b.newName, Wake: func() { b.woken.Store(true) }, RequestCommit: func() {}}
 	cfg.WebReachedSince = func(time.Time, string) bool { return b.cut == nil || !b.cut() }
 	cfg.SamplesAtOnce = b.samplesAtOnce

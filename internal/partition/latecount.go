@@ -29,14 +29,18 @@ func (r *Root) CountLinks(ctx context.Context, cfg Config, a *wire.Assignment) e
 	parts := r.state.Adopted()
 	mail := map[int32][]*wire.Parcel{}
 	for _, from := range parts {
+		var sent mailbox
 		stored, err := adoptedLog(ctx, cfg.Store, a, from)
+		if err == nil {
+			sent, err = readMailbox(ctx, cfg.Store, stored.Entries)
+		}
 		if Damaged(err) {
 			continue
 		} else if err != nil {
 			return err
 		}
 		for _, to := range parts {
-			mail[to.Number] = append(mail[to.Number], linksUnderWay(stored, from, to)...)
+			mail[to.Number] = append(mail[to.Number], linksUnderWay(sent.batches, from, to)...)
 		}
 	}
 	for _, part := range parts {
@@ -68,15 +72,13 @@ func adoptedLog(ctx context.Context, objects store.Store, a *wire.Assignment, pa
 }
 
 // linksUnderWay returns the parcels in a sender's log that a receiver has yet to take. It leaves out letters, whose targets do not count.
-func linksUnderWay(stored *pack.Log, from, to *wire.AdoptedPart) (parcels []*wire.Parcel) {
+func linksUnderWay(sent []*wire.Batch, from, to *wire.AdoptedPart) (parcels []*wire.Parcel) {
 	buckets := &wire.Buckets{First: to.FirstBucket, End: to.EndBucket}
-	for _, entry := range stored.Entries {
-		for _, batch := range entry.Outbox {
-			for _, parcel := range batch.Parcels {
-				isNew := from != to && batch.Sequence > to.State.GetCursors()[from.Number]
-				if isNew && !parcel.IsLetter && (parcel.Bucket == frontier.EveryBucket || buckets.Has(int(parcel.Bucket))) {
-					parcels = append(parcels, parcel)
-				}
+	for _, batch := range sent {
+		for _, parcel := range batch.Parcels {
+			isNew := from != to && batch.Sequence > to.State.GetCursors()[from.Number]
+			if isNew && !parcel.IsLetter && (parcel.Bucket == frontier.EveryBucket || buckets.Has(int(parcel.Bucket))) {
+				parcels = append(parcels, parcel)
 			}
 		}
 	}

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// maxReportedMailBytes are sent at a time, or else one batch.
+	// maxReportedMailBytes are sent at a time, if the root has room for them, or else one batch.
 	maxReportedMailBytes = 4 << 20
 	// A partition stops fetching while its root or its receivers have left more than this unconfirmed.
 	maxUnconfirmedMailBytes = 24 << 20
@@ -31,6 +31,7 @@ const (
 type mailbox struct {
 	batches       []*wire.Batch // never changed, since reports share them
 	bytes, embeds int64
+	shelves       []*wire.MailShelf // as the log names them
 }
 
 func measure(batch *wire.Batch) (bytes, embeds int64) {
@@ -58,8 +59,8 @@ func (m *mailbox) confirm(sequence int64) {
 }
 
 // between returns as many of the batches after one sequence and up to another as a report takes, and the sequence up to which that is all.
-func (m *mailbox) between(after, last int64) (batches []*wire.Batch, through int64) {
-	room := int64(maxReportedMailBytes)
+func (m *mailbox) between(after, last, room int64) (batches []*wire.Batch, through int64) {
+	room = min(room, maxReportedMailBytes)
 	for _, batch := range m.batches {
 		if batch.Sequence <= after || batch.Sequence > last {
 			continue
@@ -75,15 +76,12 @@ func (m *mailbox) between(after, last int64) (batches []*wire.Batch, through int
 
 // takeMail gives the frontier the batches that it has not had. It leaves those that it has no room for, which come again.
 func (p *division) takeMail(now time.Time, all []*wire.Mail) {
-	if p.handOver.leaving {
-		return
-	}
 	for _, mail := range all {
 		for _, batch := range mail.Batches {
 			if batch.Sequence <= p.state.Cursors[mail.From] {
 				continue
 			}
-			if p.frontier.Stats().Throttled != "" {
+			if p.refusesMail() {
 				return
 			}
 			if err := errors.Join(p.post.Receive(batch.Parcels), p.takeNews(now, batch.Parcels)); err != nil {
@@ -94,6 +92,10 @@ func (p *division) takeMail(now time.Time, all []*wire.Mail) {
 			p.changes.results++
 		}
 	}
+}
+
+func (p *division) refusesMail() bool {
+	return p.handOver.leaving || p.frontier.Stats().Throttled != ""
 }
 
 // takeNews takes the parcels that are not for the frontier.

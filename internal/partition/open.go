@@ -80,6 +80,11 @@ func load(ctx context.Context, cfg Config, a *wire.Assignment, stored *pack.Log,
 	if err := p.applyAssignment(a); err != nil {
 		return nil, err
 	}
+	mailbox, err := readMailbox(ctx, cfg.Store, entries)
+	if err != nil {
+		return nil, err
+	}
+	p.division.mailbox = mailbox
 	if err := p.openFrontier(ctx, entries); err != nil {
 		return nil, err
 	}

@@ -51,7 +51,7 @@ func logOf(half frontier.Half, log []*wire.LogEntry) []*wire.LogEntry {
 			entry.Hosts.Tries, entry.Hosts.Troubles = nil, nil
 		}
 		if half == frontier.OtherHalf {
-			entry.Outbox, entry.BacklogNotes = nil, nil
+			entry.Outbox, entry.MailShelves, entry.BacklogNotes = nil, nil, nil
 		}
 		own = append(own, entry)
 	}

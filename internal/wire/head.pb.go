@@ -2183,6 +2183,7 @@ type LogEntry struct {
 	Sweep         *Sweep         `protobuf:"bytes,70,opt,name=sweep,proto3" json:"sweep,omitempty"`                                    // replaces the earlier one; absent if nothing has changed
 	Part          *PartState     `protobuf:"bytes,260,opt,name=part,proto3" json:"part,omitempty"`                                     // in a part's log; replaces the earlier one
 	Outbox        []*Batch       `protobuf:"bytes,261,rep,name=outbox,proto3" json:"outbox,omitempty"`                                 // in a part's log; they add to the earlier ones
+	MailShelves   []*MailShelf   `protobuf:"bytes,485,rep,name=mail_shelves,json=mailShelves,proto3" json:"mail_shelves,omitempty"`    // likewise; they have further batches, and replace the earlier shelves. Each lies in one of the log's objects
 	Adopted       []*AdoptedPart `protobuf:"bytes,262,rep,name=adopted,proto3" json:"adopted,omitempty"`                               // in a root's log; each replaces what its number had
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2358,11 +2359,79 @@ func (x *LogEntry) GetOutbox() []*Batch {
 	return nil
 }
 
+func (x *LogEntry) GetMailShelves() []*MailShelf {
+	if x != nil {
+		return x.MailShelves
+	}
+	return nil
+}
+
 func (x *LogEntry) GetAdopted() []*AdoptedPart {
 	if x != nil {
 		return x.Adopted
 	}
 	return nil
+}
+
+// A MailShelf has batches that a part's log would otherwise repeat.
+type MailShelf struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ref           *Ref                   `protobuf:"bytes,1,opt,name=ref,proto3" json:"ref,omitempty"`      // a Mail
+	First         int64                  `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"` // sequence. Each batch up to the last is on this shelf, or on another
+	Last          int64                  `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MailShelf) Reset() {
+	*x = MailShelf{}
+	mi := &file_head_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MailShelf) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MailShelf) ProtoMessage() {}
+
+func (x *MailShelf) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MailShelf.ProtoReflect.Descriptor instead.
+func (*MailShelf) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *MailShelf) GetRef() *Ref {
+	if x != nil {
+		return x.Ref
+	}
+	return nil
+}
+
+func (x *MailShelf) GetFirst() int64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *MailShelf) GetLast() int64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
 }
 
 // AdoptedPart is a part of a divided crawl, at the last of its commits that the root has adopted.
@@ -2380,7 +2449,7 @@ type AdoptedPart struct {
 
 func (x *AdoptedPart) Reset() {
 	*x = AdoptedPart{}
-	mi := &file_head_proto_msgTypes[24]
+	mi := &file_head_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2392,7 +2461,7 @@ func (x *AdoptedPart) String() string {
 func (*AdoptedPart) ProtoMessage() {}
 
 func (x *AdoptedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[24]
+	mi := &file_head_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2405,7 +2474,7 @@ func (x *AdoptedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptedPart.ProtoReflect.Descriptor instead.
 func (*AdoptedPart) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{24}
+	return file_head_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AdoptedPart) GetNumber() int32 {
@@ -2471,7 +2540,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_head_proto_msgTypes[25]
+	mi := &file_head_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2552,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[25]
+	mi := &file_head_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2565,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{25}
+	return file_head_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Sweep) GetFrom() int64 {
@@ -2579,7 +2648,7 @@ type HeldLinks struct {
 
 func (x *HeldLinks) Reset() {
 	*x = HeldLinks{}
-	mi := &file_head_proto_msgTypes[26]
+	mi := &file_head_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2591,7 +2660,7 @@ func (x *HeldLinks) String() string {
 func (*HeldLinks) ProtoMessage() {}
 
 func (x *HeldLinks) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[26]
+	mi := &file_head_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2604,7 +2673,7 @@ func (x *HeldLinks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldLinks.ProtoReflect.Descriptor instead.
 func (*HeldLinks) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{26}
+	return file_head_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *HeldLinks) GetPages() []*HeldPage {
@@ -2628,7 +2697,7 @@ type HeldPage struct {
 
 func (x *HeldPage) Reset() {
 	*x = HeldPage{}
-	mi := &file_head_proto_msgTypes[27]
+	mi := &file_head_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2640,7 +2709,7 @@ func (x *HeldPage) String() string {
 func (*HeldPage) ProtoMessage() {}
 
 func (x *HeldPage) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[27]
+	mi := &file_head_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2653,7 +2722,7 @@ func (x *HeldPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldPage.ProtoReflect.Descriptor instead.
 func (*HeldPage) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{27}
+	return file_head_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *HeldPage) GetUrl() string {
@@ -2715,7 +2784,7 @@ type Renders struct {
 
 func (x *Renders) Reset() {
 	*x = Renders{}
-	mi := &file_head_proto_msgTypes[28]
+	mi := &file_head_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +2796,7 @@ func (x *Renders) String() string {
 func (*Renders) ProtoMessage() {}
 
 func (x *Renders) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[28]
+	mi := &file_head_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +2809,7 @@ func (x *Renders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renders.ProtoReflect.Descriptor instead.
 func (*Renders) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{28}
+	return file_head_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Renders) GetPages() []*RenderPage {
@@ -2810,7 +2879,7 @@ type SpilledPages struct {
 
 func (x *SpilledPages) Reset() {
 	*x = SpilledPages{}
-	mi := &file_head_proto_msgTypes[29]
+	mi := &file_head_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2822,7 +2891,7 @@ func (x *SpilledPages) String() string {
 func (*SpilledPages) ProtoMessage() {}
 
 func (x *SpilledPages) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[29]
+	mi := &file_head_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2835,7 +2904,7 @@ func (x *SpilledPages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpilledPages.ProtoReflect.Descriptor instead.
 func (*SpilledPages) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{29}
+	return file_head_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SpilledPages) GetRef() *Ref {
@@ -2887,7 +2956,7 @@ type RenderPage struct {
 
 func (x *RenderPage) Reset() {
 	*x = RenderPage{}
-	mi := &file_head_proto_msgTypes[30]
+	mi := &file_head_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2899,7 +2968,7 @@ func (x *RenderPage) String() string {
 func (*RenderPage) ProtoMessage() {}
 
 func (x *RenderPage) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[30]
+	mi := &file_head_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2912,7 +2981,7 @@ func (x *RenderPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenderPage.ProtoReflect.Descriptor instead.
 func (*RenderPage) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{30}
+	return file_head_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RenderPage) GetUrl() string {
@@ -3090,7 +3159,7 @@ type Redirects struct {
 
 func (x *Redirects) Reset() {
 	*x = Redirects{}
-	mi := &file_head_proto_msgTypes[31]
+	mi := &file_head_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3102,7 +3171,7 @@ func (x *Redirects) String() string {
 func (*Redirects) ProtoMessage() {}
 
 func (x *Redirects) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[31]
+	mi := &file_head_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3115,7 +3184,7 @@ func (x *Redirects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirects.ProtoReflect.Descriptor instead.
 func (*Redirects) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{31}
+	return file_head_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Redirects) GetAwaited() []uint64 {
@@ -3166,7 +3235,7 @@ type SiteCookies struct {
 
 func (x *SiteCookies) Reset() {
 	*x = SiteCookies{}
-	mi := &file_head_proto_msgTypes[32]
+	mi := &file_head_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3178,7 +3247,7 @@ func (x *SiteCookies) String() string {
 func (*SiteCookies) ProtoMessage() {}
 
 func (x *SiteCookies) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[32]
+	mi := &file_head_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3191,7 +3260,7 @@ func (x *SiteCookies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteCookies.ProtoReflect.Descriptor instead.
 func (*SiteCookies) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{32}
+	return file_head_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SiteCookies) GetSite() string {
@@ -3240,7 +3309,7 @@ type Cookie struct {
 
 func (x *Cookie) Reset() {
 	*x = Cookie{}
-	mi := &file_head_proto_msgTypes[33]
+	mi := &file_head_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3252,7 +3321,7 @@ func (x *Cookie) String() string {
 func (*Cookie) ProtoMessage() {}
 
 func (x *Cookie) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[33]
+	mi := &file_head_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3265,7 +3334,7 @@ func (x *Cookie) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cookie.ProtoReflect.Descriptor instead.
 func (*Cookie) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{33}
+	return file_head_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Cookie) GetName() string {
@@ -3344,7 +3413,7 @@ type HostHistory struct {
 
 func (x *HostHistory) Reset() {
 	*x = HostHistory{}
-	mi := &file_head_proto_msgTypes[34]
+	mi := &file_head_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3356,7 +3425,7 @@ func (x *HostHistory) String() string {
 func (*HostHistory) ProtoMessage() {}
 
 func (x *HostHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[34]
+	mi := &file_head_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3369,7 +3438,7 @@ func (x *HostHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostHistory.ProtoReflect.Descriptor instead.
 func (*HostHistory) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{34}
+	return file_head_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *HostHistory) GetAnswered() []uint64 {
@@ -3413,7 +3482,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_head_proto_msgTypes[35]
+	mi := &file_head_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3425,7 +3494,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[35]
+	mi := &file_head_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3438,7 +3507,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{35}
+	return file_head_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Control) GetUrl() string {
@@ -3488,7 +3557,7 @@ type Tries struct {
 
 func (x *Tries) Reset() {
 	*x = Tries{}
-	mi := &file_head_proto_msgTypes[36]
+	mi := &file_head_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3500,7 +3569,7 @@ func (x *Tries) String() string {
 func (*Tries) ProtoMessage() {}
 
 func (x *Tries) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[36]
+	mi := &file_head_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3513,7 +3582,7 @@ func (x *Tries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tries.ProtoReflect.Descriptor instead.
 func (*Tries) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{36}
+	return file_head_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Tries) GetSpent() int32 {
@@ -3613,7 +3682,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_head_proto_msgTypes[37]
+	mi := &file_head_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3625,7 +3694,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[37]
+	mi := &file_head_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3638,7 +3707,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{37}
+	return file_head_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Trouble) GetFailures() int32 {
@@ -3770,7 +3839,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_head_proto_msgTypes[38]
+	mi := &file_head_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3782,7 +3851,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[38]
+	mi := &file_head_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3795,7 +3864,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{38}
+	return file_head_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Span) GetStart() int64 {
@@ -3846,7 +3915,7 @@ type RobotsRules struct {
 
 func (x *RobotsRules) Reset() {
 	*x = RobotsRules{}
-	mi := &file_head_proto_msgTypes[39]
+	mi := &file_head_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3858,7 +3927,7 @@ func (x *RobotsRules) String() string {
 func (*RobotsRules) ProtoMessage() {}
 
 func (x *RobotsRules) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[39]
+	mi := &file_head_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3871,7 +3940,7 @@ func (x *RobotsRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RobotsRules.ProtoReflect.Descriptor instead.
 func (*RobotsRules) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{39}
+	return file_head_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RobotsRules) GetOrigin() string {
@@ -3929,7 +3998,7 @@ type SealedFile struct {
 
 func (x *SealedFile) Reset() {
 	*x = SealedFile{}
-	mi := &file_head_proto_msgTypes[40]
+	mi := &file_head_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3941,7 +4010,7 @@ func (x *SealedFile) String() string {
 func (*SealedFile) ProtoMessage() {}
 
 func (x *SealedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[40]
+	mi := &file_head_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3954,7 +4023,7 @@ func (x *SealedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedFile.ProtoReflect.Descriptor instead.
 func (*SealedFile) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{40}
+	return file_head_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SealedFile) GetObject() string {
@@ -4081,7 +4150,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_head_proto_msgTypes[41]
+	mi := &file_head_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4093,7 +4162,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[41]
+	mi := &file_head_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4106,7 +4175,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{41}
+	return file_head_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Layout) GetSpans() *Ref {
@@ -4140,7 +4209,7 @@ type Volume struct {
 
 func (x *Volume) Reset() {
 	*x = Volume{}
-	mi := &file_head_proto_msgTypes[42]
+	mi := &file_head_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4152,7 +4221,7 @@ func (x *Volume) String() string {
 func (*Volume) ProtoMessage() {}
 
 func (x *Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[42]
+	mi := &file_head_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4165,7 +4234,7 @@ func (x *Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volume.ProtoReflect.Descriptor instead.
 func (*Volume) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{42}
+	return file_head_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Volume) GetParts() []*SealedFile {
@@ -4186,7 +4255,7 @@ type Digests struct {
 
 func (x *Digests) Reset() {
 	*x = Digests{}
-	mi := &file_head_proto_msgTypes[43]
+	mi := &file_head_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4198,7 +4267,7 @@ func (x *Digests) String() string {
 func (*Digests) ProtoMessage() {}
 
 func (x *Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[43]
+	mi := &file_head_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4211,7 +4280,7 @@ func (x *Digests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digests.ProtoReflect.Descriptor instead.
 func (*Digests) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{43}
+	return file_head_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Digests) GetSha256() []byte {
@@ -4245,7 +4314,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_head_proto_msgTypes[44]
+	mi := &file_head_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4257,7 +4326,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[44]
+	mi := &file_head_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4270,7 +4339,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{44}
+	return file_head_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Manifest) GetCrawl() string {
@@ -4347,7 +4416,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_head_proto_msgTypes[45]
+	mi := &file_head_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4359,7 +4428,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[45]
+	mi := &file_head_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4372,7 +4441,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{45}
+	return file_head_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Reach) GetKind() string {
@@ -4449,7 +4518,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_head_proto_msgTypes[46]
+	mi := &file_head_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4461,7 +4530,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[46]
+	mi := &file_head_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4474,7 +4543,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{46}
+	return file_head_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Owner) GetTenant() string {
@@ -4506,7 +4575,7 @@ type Shelf struct {
 
 func (x *Shelf) Reset() {
 	*x = Shelf{}
-	mi := &file_head_proto_msgTypes[47]
+	mi := &file_head_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4518,7 +4587,7 @@ func (x *Shelf) String() string {
 func (*Shelf) ProtoMessage() {}
 
 func (x *Shelf) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[47]
+	mi := &file_head_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4531,7 +4600,7 @@ func (x *Shelf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shelf.ProtoReflect.Descriptor instead.
 func (*Shelf) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{47}
+	return file_head_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Shelf) GetRef() *Ref {
@@ -4581,7 +4650,7 @@ type BacklogNotes struct {
 
 func (x *BacklogNotes) Reset() {
 	*x = BacklogNotes{}
-	mi := &file_head_proto_msgTypes[48]
+	mi := &file_head_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4593,7 +4662,7 @@ func (x *BacklogNotes) String() string {
 func (*BacklogNotes) ProtoMessage() {}
 
 func (x *BacklogNotes) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[48]
+	mi := &file_head_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4606,7 +4675,7 @@ func (x *BacklogNotes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BacklogNotes.ProtoReflect.Descriptor instead.
 func (*BacklogNotes) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{48}
+	return file_head_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *BacklogNotes) GetDropped() []*HeldPage {
@@ -4850,7 +4919,7 @@ const file_head_proto_rawDesc = "" +
 	"\aexample\x18\x03 \x01(\tR\aexample\x12\x18\n" +
 	"\aexclude\x182 \x01(\tR\aexclude\"4\n" +
 	"\x03Log\x12-\n" +
-	"\aentries\x18\x01 \x03(\v2\x13.fairshare.LogEntryR\aentries\"\xf8\x06\n" +
+	"\aentries\x18\x01 \x03(\v2\x13.fairshare.LogEntryR\aentries\"\xb2\a\n" +
 	"\bLogEntry\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12\x1a\n" +
 	"\bfrontier\x18\x02 \x01(\fR\bfrontier\x12\x18\n" +
@@ -4871,8 +4940,13 @@ const file_head_proto_rawDesc = "" +
 	"\rbacklog_notes\x18n \x01(\v2\x17.fairshare.BacklogNotesR\fbacklogNotes\x12&\n" +
 	"\x05sweep\x18F \x01(\v2\x10.fairshare.SweepR\x05sweep\x12)\n" +
 	"\x04part\x18\x84\x02 \x01(\v2\x14.fairshare.PartStateR\x04part\x12)\n" +
-	"\x06outbox\x18\x85\x02 \x03(\v2\x10.fairshare.BatchR\x06outbox\x121\n" +
-	"\aadopted\x18\x86\x02 \x03(\v2\x16.fairshare.AdoptedPartR\aadopted\"\xde\x01\n" +
+	"\x06outbox\x18\x85\x02 \x03(\v2\x10.fairshare.BatchR\x06outbox\x128\n" +
+	"\fmail_shelves\x18\xe5\x03 \x03(\v2\x14.fairshare.MailShelfR\vmailShelves\x121\n" +
+	"\aadopted\x18\x86\x02 \x03(\v2\x16.fairshare.AdoptedPartR\aadopted\"W\n" +
+	"\tMailShelf\x12 \n" +
+	"\x03ref\x18\x01 \x01(\v2\x0e.fairshare.RefR\x03ref\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\x03R\x05first\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\x03R\x04last\"\xde\x01\n" +
 	"\vAdoptedPart\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x05R\x06number\x12!\n" +
 	"\ffirst_bucket\x18\x02 \x01(\x05R\vfirstBucket\x12\x1d\n" +
@@ -5120,7 +5194,7 @@ func file_head_proto_rawDescGZIP() []byte {
 }
 
 var file_head_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_head_proto_goTypes = []any{
 	(HostStanding)(0),    // 0: fairshare.HostStanding
 	(Unsaved)(0),         // 1: fairshare.Unsaved
@@ -5148,41 +5222,42 @@ var file_head_proto_goTypes = []any{
 	(*Warning)(nil),      // 23: fairshare.Warning
 	(*Log)(nil),          // 24: fairshare.Log
 	(*LogEntry)(nil),     // 25: fairshare.LogEntry
-	(*AdoptedPart)(nil),  // 26: fairshare.AdoptedPart
-	(*Sweep)(nil),        // 27: fairshare.Sweep
-	(*HeldLinks)(nil),    // 28: fairshare.HeldLinks
-	(*HeldPage)(nil),     // 29: fairshare.HeldPage
-	(*Renders)(nil),      // 30: fairshare.Renders
-	(*SpilledPages)(nil), // 31: fairshare.SpilledPages
-	(*RenderPage)(nil),   // 32: fairshare.RenderPage
-	(*Redirects)(nil),    // 33: fairshare.Redirects
-	(*SiteCookies)(nil),  // 34: fairshare.SiteCookies
-	(*Cookie)(nil),       // 35: fairshare.Cookie
-	(*HostHistory)(nil),  // 36: fairshare.HostHistory
-	(*Control)(nil),      // 37: fairshare.Control
-	(*Tries)(nil),        // 38: fairshare.Tries
-	(*Trouble)(nil),      // 39: fairshare.Trouble
-	(*Span)(nil),         // 40: fairshare.Span
-	(*RobotsRules)(nil),  // 41: fairshare.RobotsRules
-	(*SealedFile)(nil),   // 42: fairshare.SealedFile
-	(*Layout)(nil),       // 43: fairshare.Layout
-	(*Volume)(nil),       // 44: fairshare.Volume
-	(*Digests)(nil),      // 45: fairshare.Digests
-	(*Manifest)(nil),     // 46: fairshare.Manifest
-	(*Reach)(nil),        // 47: fairshare.Reach
-	(*Owner)(nil),        // 48: fairshare.Owner
-	(*Shelf)(nil),        // 49: fairshare.Shelf
-	(*BacklogNotes)(nil), // 50: fairshare.BacklogNotes
-	nil,                  // 51: fairshare.Conclusion.SkipsEntry
-	nil,                  // 52: fairshare.Position.SkipsEntry
-	nil,                  // 53: fairshare.Position.TriesEntry
-	nil,                  // 54: fairshare.Position.ShallowerEntry
-	nil,                  // 55: fairshare.Position.AdoptedBytesEntry
-	nil,                  // 56: fairshare.ImportFile.ChecksumsEntry
-	nil,                  // 57: fairshare.HostHistory.TroublesEntry
-	nil,                  // 58: fairshare.HostHistory.TriesEntry
-	(*PartState)(nil),    // 59: fairshare.PartState
-	(*Batch)(nil),        // 60: fairshare.Batch
+	(*MailShelf)(nil),    // 26: fairshare.MailShelf
+	(*AdoptedPart)(nil),  // 27: fairshare.AdoptedPart
+	(*Sweep)(nil),        // 28: fairshare.Sweep
+	(*HeldLinks)(nil),    // 29: fairshare.HeldLinks
+	(*HeldPage)(nil),     // 30: fairshare.HeldPage
+	(*Renders)(nil),      // 31: fairshare.Renders
+	(*SpilledPages)(nil), // 32: fairshare.SpilledPages
+	(*RenderPage)(nil),   // 33: fairshare.RenderPage
+	(*Redirects)(nil),    // 34: fairshare.Redirects
+	(*SiteCookies)(nil),  // 35: fairshare.SiteCookies
+	(*Cookie)(nil),       // 36: fairshare.Cookie
+	(*HostHistory)(nil),  // 37: fairshare.HostHistory
+	(*Control)(nil),      // 38: fairshare.Control
+	(*Tries)(nil),        // 39: fairshare.Tries
+	(*Trouble)(nil),      // 40: fairshare.Trouble
+	(*Span)(nil),         // 41: fairshare.Span
+	(*RobotsRules)(nil),  // 42: fairshare.RobotsRules
+	(*SealedFile)(nil),   // 43: fairshare.SealedFile
+	(*Layout)(nil),       // 44: fairshare.Layout
+	(*Volume)(nil),       // 45: fairshare.Volume
+	(*Digests)(nil),      // 46: fairshare.Digests
+	(*Manifest)(nil),     // 47: fairshare.Manifest
+	(*Reach)(nil),        // 48: fairshare.Reach
+	(*Owner)(nil),        // 49: fairshare.Owner
+	(*Shelf)(nil),        // 50: fairshare.Shelf
+	(*BacklogNotes)(nil), // 51: fairshare.BacklogNotes
+	nil,                  // 52: fairshare.Conclusion.SkipsEntry
+	nil,                  // 53: fairshare.Position.SkipsEntry
+	nil,                  // 54: fairshare.Position.TriesEntry
+	nil,                  // 55: fairshare.Position.ShallowerEntry
+	nil,                  // 56: fairshare.Position.AdoptedBytesEntry
+	nil,                  // 57: fairshare.ImportFile.ChecksumsEntry
+	nil,                  // 58: fairshare.HostHistory.TroublesEntry
+	nil,                  // 59: fairshare.HostHistory.TriesEntry
+	(*PartState)(nil),    // 60: fairshare.PartState
+	(*Batch)(nil),        // 61: fairshare.Batch
 }
 var file_head_proto_depIdxs = []int32{
 	11, // 0: fairshare.Head.position:type_name -> fairshare.Position
@@ -5194,81 +5269,83 @@ var file_head_proto_depIdxs = []int32{
 	4,  // 6: fairshare.Head.periods:type_name -> fairshare.Period
 	3,  // 7: fairshare.Head.witnessed:type_name -> fairshare.Head
 	5,  // 8: fairshare.Period.before:type_name -> fairshare.Work
-	51, // 9: fairshare.Conclusion.skips:type_name -> fairshare.Conclusion.SkipsEntry
+	52, // 9: fairshare.Conclusion.skips:type_name -> fairshare.Conclusion.SkipsEntry
 	23, // 10: fairshare.Conclusion.warnings:type_name -> fairshare.Warning
-	52, // 11: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
+	53, // 11: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
 	2,  // 12: fairshare.Position.log:type_name -> fairshare.Ref
 	19, // 13: fairshare.Position.added:type_name -> fairshare.Added
-	53, // 14: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
+	54, // 14: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
 	23, // 15: fairshare.Position.warnings:type_name -> fairshare.Warning
 	18, // 16: fairshare.Position.last_request:type_name -> fairshare.LastRequest
 	20, // 17: fairshare.Position.outside:type_name -> fairshare.OutsideHost
 	21, // 18: fairshare.Position.left_out:type_name -> fairshare.LeftOut
 	17, // 19: fairshare.Position.needs:type_name -> fairshare.Need
 	1,  // 20: fairshare.Position.unsaved:type_name -> fairshare.Unsaved
-	54, // 21: fairshare.Position.shallower:type_name -> fairshare.Position.ShallowerEntry
+	55, // 21: fairshare.Position.shallower:type_name -> fairshare.Position.ShallowerEntry
 	23, // 22: fairshare.Position.unfinished:type_name -> fairshare.Warning
-	55, // 23: fairshare.Position.adopted_bytes:type_name -> fairshare.Position.AdoptedBytesEntry
+	56, // 23: fairshare.Position.adopted_bytes:type_name -> fairshare.Position.AdoptedBytesEntry
 	12, // 24: fairshare.Position.import:type_name -> fairshare.Import
 	2,  // 25: fairshare.Import.list:type_name -> fairshare.Ref
 	14, // 26: fairshare.Import.open:type_name -> fairshare.ImportFile
 	2,  // 27: fairshare.ImportList.pages:type_name -> fairshare.Ref
 	14, // 28: fairshare.ImportList.files:type_name -> fairshare.ImportFile
-	56, // 29: fairshare.ImportFile.checksums:type_name -> fairshare.ImportFile.ChecksumsEntry
+	57, // 29: fairshare.ImportFile.checksums:type_name -> fairshare.ImportFile.ChecksumsEntry
 	2,  // 30: fairshare.ImportFile.pieces:type_name -> fairshare.Ref
 	16, // 31: fairshare.ImportFile.cursor:type_name -> fairshare.ImportCursor
 	15, // 32: fairshare.ImportFile.passed:type_name -> fairshare.ImportRange
 	16, // 33: fairshare.ImportRange.after:type_name -> fairshare.ImportCursor
 	16, // 34: fairshare.ImportRange.through:type_name -> fairshare.ImportCursor
 	25, // 35: fairshare.Log.entries:type_name -> fairshare.LogEntry
-	49, // 36: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
-	40, // 37: fairshare.LogEntry.spans:type_name -> fairshare.Span
-	41, // 38: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
-	40, // 39: fairshare.LogEntry.moved:type_name -> fairshare.Span
-	40, // 40: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
-	49, // 41: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
-	36, // 42: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
-	34, // 43: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
-	33, // 44: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
-	30, // 45: fairshare.LogEntry.renders:type_name -> fairshare.Renders
-	28, // 46: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
-	50, // 47: fairshare.LogEntry.backlog_notes:type_name -> fairshare.BacklogNotes
-	27, // 48: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
-	59, // 49: fairshare.LogEntry.part:type_name -> fairshare.PartState
-	60, // 50: fairshare.LogEntry.outbox:type_name -> fairshare.Batch
-	26, // 51: fairshare.LogEntry.adopted:type_name -> fairshare.AdoptedPart
-	11, // 52: fairshare.AdoptedPart.position:type_name -> fairshare.Position
-	59, // 53: fairshare.AdoptedPart.state:type_name -> fairshare.PartState
-	29, // 54: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
-	32, // 55: fairshare.Renders.pages:type_name -> fairshare.RenderPage
-	31, // 56: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
-	2,  // 57: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
-	35, // 58: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
-	57, // 59: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
-	58, // 60: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
-	37, // 61: fairshare.HostHistory.controls:type_name -> fairshare.Control
-	0,  // 62: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
-	2,  // 63: fairshare.Span.ref:type_name -> fairshare.Ref
-	2,  // 64: fairshare.Span.entries:type_name -> fairshare.Ref
-	2,  // 65: fairshare.SealedFile.index:type_name -> fairshare.Ref
-	45, // 66: fairshare.SealedFile.digests:type_name -> fairshare.Digests
-	2,  // 67: fairshare.SealedFile.parts:type_name -> fairshare.Ref
-	43, // 68: fairshare.SealedFile.layout:type_name -> fairshare.Layout
-	2,  // 69: fairshare.Layout.spans:type_name -> fairshare.Ref
-	42, // 70: fairshare.Volume.parts:type_name -> fairshare.SealedFile
-	3,  // 71: fairshare.Manifest.head:type_name -> fairshare.Head
-	42, // 72: fairshare.Manifest.files:type_name -> fairshare.SealedFile
-	47, // 73: fairshare.Manifest.reach:type_name -> fairshare.Reach
-	2,  // 74: fairshare.Shelf.ref:type_name -> fairshare.Ref
-	29, // 75: fairshare.BacklogNotes.dropped:type_name -> fairshare.HeldPage
-	29, // 76: fairshare.BacklogNotes.skipped:type_name -> fairshare.HeldPage
-	39, // 77: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
-	38, // 78: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
-	79, // [79:79] is the sub-list for method output_type
-	79, // [79:79] is the sub-list for method input_type
-	79, // [79:79] is the sub-list for extension type_name
-	79, // [79:79] is the sub-list for extension extendee
-	0,  // [0:79] is the sub-list for field type_name
+	50, // 36: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
+	41, // 37: fairshare.LogEntry.spans:type_name -> fairshare.Span
+	42, // 38: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
+	41, // 39: fairshare.LogEntry.moved:type_name -> fairshare.Span
+	41, // 40: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
+	50, // 41: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
+	37, // 42: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
+	35, // 43: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
+	34, // 44: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
+	31, // 45: fairshare.LogEntry.renders:type_name -> fairshare.Renders
+	29, // 46: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
+	51, // 47: fairshare.LogEntry.backlog_notes:type_name -> fairshare.BacklogNotes
+	28, // 48: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
+	60, // 49: fairshare.LogEntry.part:type_name -> fairshare.PartState
+	61, // 50: fairshare.LogEntry.outbox:type_name -> fairshare.Batch
+	26, // 51: fairshare.LogEntry.mail_shelves:type_name -> fairshare.MailShelf
+	27, // 52: fairshare.LogEntry.adopted:type_name -> fairshare.AdoptedPart
+	2,  // 53: fairshare.MailShelf.ref:type_name -> fairshare.Ref
+	11, // 54: fairshare.AdoptedPart.position:type_name -> fairshare.Position
+	60, // 55: fairshare.AdoptedPart.state:type_name -> fairshare.PartState
+	30, // 56: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
+	33, // 57: fairshare.Renders.pages:type_name -> fairshare.RenderPage
+	32, // 58: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
+	2,  // 59: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
+	36, // 60: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
+	58, // 61: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
+	59, // 62: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
+	38, // 63: fairshare.HostHistory.controls:type_name -> fairshare.Control
+	0,  // 64: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
+	2,  // 65: fairshare.Span.ref:type_name -> fairshare.Ref
+	2,  // 66: fairshare.Span.entries:type_name -> fairshare.Ref
+	2,  // 67: fairshare.SealedFile.index:type_name -> fairshare.Ref
+	46, // 68: fairshare.SealedFile.digests:type_name -> fairshare.Digests
+	2,  // 69: fairshare.SealedFile.parts:type_name -> fairshare.Ref
+	44, // 70: fairshare.SealedFile.layout:type_name -> fairshare.Layout
+	2,  // 71: fairshare.Layout.spans:type_name -> fairshare.Ref
+	43, // 72: fairshare.Volume.parts:type_name -> fairshare.SealedFile
+	3,  // 73: fairshare.Manifest.head:type_name -> fairshare.Head
+	43, // 74: fairshare.Manifest.files:type_name -> fairshare.SealedFile
+	48, // 75: fairshare.Manifest.reach:type_name -> fairshare.Reach
+	2,  // 76: fairshare.Shelf.ref:type_name -> fairshare.Ref
+	30, // 77: fairshare.BacklogNotes.dropped:type_name -> fairshare.HeldPage
+	30, // 78: fairshare.BacklogNotes.skipped:type_name -> fairshare.HeldPage
+	40, // 79: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
+	39, // 80: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
+	81, // [81:81] is the sub-list for method output_type
+	81, // [81:81] is the sub-list for method input_type
+	81, // [81:81] is the sub-list for extension type_name
+	81, // [81:81] is the sub-list for extension extendee
+	0,  // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_head_proto_init() }
@@ -5283,7 +5360,7 @@ func file_head_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_head_proto_rawDesc), len(file_head_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   57,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -73,6 +73,7 @@ type Config struct {
 	ProxyGetsNames    bool
 	CommitInterval    time.Duration // zero means DefaultCommitInterval
 	ExtentBytes       int64         // zero, but for simulations with small pages; see hold.Config
+	LooseMailBytes    int64         // likewise
 	Log               *slog.Logger  `json:"-"`
 
 	// ShowHealth, unless it is nil, is given each lease's way to tell whether the worker may fetch.
@@ -308,7 +309,8 @@ func (w *Worker) newSession(ctx context.Context) *session.Session {
 
 func (w *Worker) newCrawls(serving context.Context, s *session.Session, shipper *ship.Shipper, repacker *ship.Repacker, r *reports) *hold.Crawls {
 	cfg := hold.Config{
-		Session: s, Shipper: shipper, Repacker: repacker, ExtentBytes: w.cfg.ExtentBytes, AdServers: w.cfg.AdServers, SamplesAtOnce: w.cfg.SamplesAtOnce,
+		Session: s, Shipper: shipper, Repacker: repacker, ExtentBytes: w.cfg.ExtentBytes, LooseMailBytes: w.cfg.LooseMailBytes,
+		AdServers: w.cfg.AdServers, SamplesAtOnce: w.cfg.SamplesAtOnce,
 		Resources: w.resources, Health: w.health, Network: w.network, Frontiers: w.frontiers, Copies: &w.lender.copies,
 		Grants: &w.grants, ReportNow: r.due.Raise, Started: r.noteStart, Holder: w.coordinators.Holder,
 		Import: func(wanted context.Context, a *wire.Assignment) {

@@ -14,9 +14,10 @@ import (
 const (
 	// maxAnswerBytes bounds the mail in one answer, apart from its last batch.
 	maxAnswerBytes = 4 << 20
-	// maxHeldBytes bounds the mail in the root's memory, apart from one batch of each sender. The rest waits with its senders, which are then throttled.
-	maxHeldBytes = 64 << 20
-	parcelBytes  = 128 // of memory, beside its data
+	// heldBytes is the least room for mail in the root's memory. Beyond that room it keeps only one batch of each sender.
+	// The rest waits with its senders, which are then throttled. Mail stays for some seconds, so the room bounds its rate.
+	heldBytes   = 64 << 20
+	parcelBytes = 128 // of memory, beside its data
 )
 
 // An outbox has one sender's batches that the root has not confirmed. A batch loses each parcel as that is taken,
@@ -57,7 +58,17 @@ func (r *Root) holdMail(o *outbox, report *wire.PartReport) {
 	o.held = max(o.held, report.OutboxThrough)
 }
 
-func (r *Root) isFullFor(o *outbox) bool { return r.mailBytes > maxHeldBytes && len(o.batches) > 0 }
+func (r *Root) isFullFor(o *outbox) bool { return r.mailBytes > r.mailRoom && len(o.batches) > 0 }
+
+// AllowMail gives the root more room for mail than heldBytes.
+func (r *Root) AllowMail(bytes int64) { r.mailRoom = max(bytes, heldBytes) }
+
+// roomFor is what a sender may bring with its next report. All may do so at once, and each brings whole batches.
+// So they are asked to share three quarters of the room, and next to nothing is sent only to be dropped.
+func (r *Root) roomFor(o *outbox) (bytes int64, isFull bool) {
+	free := r.mailRoom*3/4 - r.mailBytes
+	return max(free, 0) / int64(r.partCount()), free < 0 && len(o.batches) > 0
+}
 
 func sizeOf(parcel *wire.Parcel) int64 { return parcelBytes + int64(len(parcel.Data)) }
 

@@ -58,11 +58,11 @@ type Root struct {
 	spans    []*wire.Span   // adopted, and not yet in a commit
 	position *wire.Position // as committed
 
-	commits       int64 // that this holder has made
-	divisions     int   // how often it has adopted a part with other buckets than before
-	archiveBytes  int64 // with all that is adopted
-	mailBytes     int64
-	knowsAllUnder *int64 // a version of max_pages under which it has had all parts: see freePages
+	commits             int64 // that this holder has made
+	divisions           int   // how often it has adopted a part with other buckets than before
+	archiveBytes        int64 // with all that is adopted
+	mailBytes, mailRoom int64
+	knowsAllUnder       *int64 // a version of max_pages under which it has had all parts: see freePages
 }
 
 // A part is what the root knows of one. Only adopted and committed outlive the root's holder.
@@ -80,6 +80,7 @@ type part struct {
 // Open returns a root as its log has left it.
 func Open(now time.Time, s Settings, position *wire.Position, log []*wire.LogEntry) *Root {
 	r := &Root{opened: now, heard: map[int32]time.Time{}, slots: map[int32]*slotClaim{}, position: position, archiveBytes: position.GetArchiveBytes()}
+	r.AllowMail(0)
 	latest := map[int32]*wire.AdoptedPart{}
 	for _, entry := range log {
 		for _, a := range entry.Adopted {
@@ -245,8 +246,11 @@ func (r *Root) Answer(now time.Time, report *wire.PartReport) *wire.PartAnswer {
 	answer.Granted, answer.LimitVersion, answer.Short = p.committed.GetGranted(), p.committed.GetState().GetLimitVersion(), r.isShort()
 	answer.FilesAllowed = p.filesAllowed
 	r.forgetTaken(p)
-	answer.ConfirmedBatch, answer.MailHeld, answer.Mail = p.outbox.confirmed(), p.outbox.held, r.mailFor(p, report.Taken)
-	answer.MailIsFull = r.isFullFor(&p.outbox)
+	answer.ConfirmedBatch, answer.MailHeld = p.outbox.confirmed(), p.outbox.held
+	if !report.RefusesMail {
+		answer.Mail = r.mailFor(p, report.Taken)
+	}
+	answer.MailRoom, answer.MailIsFull = r.roomFor(&p.outbox)
 	return answer
 }
 

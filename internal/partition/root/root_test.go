@@ -211,7 +211,39 @@ func TestMailForAPartThatIsAwayHoldsUpNoOtherMailUntilTheRootIsFull(t *testing.T
 	if !r.Answer(time.Time{}, report(1, 1, nil)).MailIsFull || r.Answer(time.Time{}, report(2, 1, nil)).MailIsFull {
 		t.Error("only the part whose mail fills the root should be told to send no more")
 	}
-	if taken != maxHeldBytes/megabyte {
+	if taken != heldBytes/megabyte {
 		t.Errorf("part 2 got %d batches", taken)
+	}
+}
+
+// Each of 64 parts has far more mail for part 1 than the root has room for. All report at once, with what their last answers allow.
+func TestNoMailIsSentInVainWhileTheRootFills(t *testing.T) {
+	const parts, batchBytes = 64, 600_000
+	r, data := Open(time.Time{}, Settings{Run: true, Parts: parts}, nil, nil), make([]byte, batchBytes)
+	r.AllowMail(256 << 20)
+	answers := make([]*wire.PartAnswer, parts)
+	for round := range int64(20) {
+		var reports []*wire.PartReport
+		for n := range int32(parts) {
+			held := answers[n].GetMailHeld()
+			report := &wire.PartReport{
+				Part: string(wire.PartID("c", int(n+1))), Number: round + 1, FirstBucket: n * wire.AllBuckets / parts, EndBucket: (n + 1) * wire.AllBuckets / parts,
+				Position: &wire.Position{Sequence: 1000}, State: &wire.PartState{LastBatch: 1000}, OutboxAfter: held, OutboxThrough: held, RefusesMail: true,
+			}
+			for left := max(answers[n].GetMailRoom()/batchBytes, 1); left > 0 && !answers[n].GetMailIsFull(); left-- {
+				report.OutboxThrough++
+				report.Outbox = append(report.Outbox, &wire.Batch{Sequence: report.OutboxThrough, Parcels: []*wire.Parcel{{Data: data}}})
+			}
+			reports = append(reports, report)
+		}
+		adoptAll(t, r, time.Time{}, reports...)
+		for n, report := range reports {
+			if answers[n] = r.Answer(time.Time{}, report); answers[n].MailHeld != report.OutboxThrough || len(answers[n].Mail) > 0 {
+				t.Fatalf("in round %d, the root drops mail of part %d, or sends it some that it refuses", round, n+1)
+			}
+		}
+	}
+	if r.mailBytes < 128<<20 || !answers[1].MailIsFull {
+		t.Errorf("the root holds only %d bytes", r.mailBytes)
 	}
 }

@@ -18,6 +18,9 @@ import (
 // rootCommitGap is the least time between a root's commits. Pages are not saved, nor granted, before the next.
 const rootCommitGap = 200 * time.Millisecond
 
+// maxRootMailBytes holds the mail of 25,000 pages a second for about ten seconds.
+const maxRootMailBytes = 512 << 20
+
 // A rootHolder drives the root of a divided crawl under one token. All that the root has not committed is
 // still with the parts, so it needs no standby, and leaves at once when it is told to.
 type rootHolder struct {
@@ -102,6 +105,7 @@ func (r *rootHolder) keepCommitting(followed *wire.Assignment) error {
 	if followed.OnlyCounts {
 		return r.countLinks(root, followed)
 	}
+	root.AllowMail(min(r.cfg.Resources.Memory.Ceiling(), maxRootMailBytes))
 	r.root.Store(root)
 	for start := (time.Time{}); r.flush.Await(r.ctx, time.Time{}) && wait.Sleep(r.ctx, rootCommitGap-time.Since(start)); {
 		if a, _ := r.orders(); a != followed {
