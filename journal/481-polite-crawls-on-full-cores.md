@@ -31,6 +31,18 @@ The steps between were run with a default total weight for each tenant, which th
 | crawls that are behind count, and wait | not kept | | | no wait for memory; the offer swung between 6% and 44% every 10 s |
 | the offer rises and falls more gently | 255 | 14 s | 0.2 s | it settled between 15% and 22% |
 
+`lab run overload` has many workers on one core, and giants that cause most of its load. These are single runs on four cores.
+
+| | pages a second | start at p50; p99 | stretch at p99 |
+|---|---|---|---|
+| ecf4331f, beside some light tests | 252 | 15 ms; 1.6 s | 2.1 |
+| this design with a gentle rise throughout, beside builds and tests | 206 | 93 ms; 4.6 s | 6.7 |
+| this design, alone | 397 | 8 ms; 0.8 s | 1.1 |
+| `--scale 2 --seed 2 --set duration=115s`: ecf4331f, alone | 356 | 1.27 s; 9.6 s | 11.5 |
+| the same: this design, alone | 374 | 0.18 s; 10.3 s | 9.2 |
+
+The first three rows had different neighbours, so they show no gain. In the second, the slots took 25 s to return after the shortage. So the rise is gentle only for 20 s after small crawls have been behind.
+
 With CPU to spare, we paused all workers twice in a row for 0.3 to 0.9 s, which was a fifth of the time. At ecf4331f the giants' limit was `cpu` in 26% of the polls, and now in none.
 The slots in use were the same, 473 and 474, so that pattern had cost none.
 

@@ -46,10 +46,29 @@ func (s *Queue) spare() int { return s.mostPlaces() - s.crawls.places("") }
 
 // room returns how many more whole crawls may start. An operator's max_running counts crawls, and the default counts places.
 func (s *Queue) room() int {
+	free := s.spare() - s.saved()
 	if s.config.MaxRunning > 0 {
-		return min(s.config.MaxRunning-s.crawls.count("", crawl.Running), s.spare())
+		return min(s.config.MaxRunning-s.crawls.count("", crawl.Running), free)
 	}
-	return s.workers.room - s.crawls.places("")
+	return min(s.workers.room-s.crawls.places(""), free)
+}
+
+// saved returns how many places are kept for the parts of the crawl whose turn is next. Otherwise each place that became free would
+// go to a later crawl that needs only one. None is kept for a crawl that needs over half of all, or it could keep every other out.
+func (s *Queue) saved() int {
+	var first string
+	for tenant, queue := range s.queues {
+		if tenant == "" || len(queue) == 0 || first != "" && queue[0] > first {
+			continue
+		}
+		if s.tenantRoom(tenant) > 0 && 2*s.crawlInQueue(queue[0]).size() <= s.mostPlaces() {
+			first = queue[0]
+		}
+	}
+	if first == "" {
+		return 0
+	}
+	return s.crawlInQueue(first).size() - 1
 }
 
 // fits reports whether a crawl that has its turn would get holders. A whole crawl does: it has room, or takes another's place.

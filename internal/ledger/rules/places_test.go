@@ -7,7 +7,6 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -139,9 +138,7 @@ func TestWholeCrawlsDoNotKeepADividedOneQueuedForEver(t *testing.T) {
 		b.do(func(s *rules.State, t *rules.Tx) { b.check(s.Crawls.Cancel(t, whole[i])) })
 		b.lead(rules.PulseInterval)
 	}
-	var breach error
 	if c := b.crawl(divided); c.QueuePosition > 0 {
-		breach = fmt.Errorf("50 later crawls have passed it, and it is at %d", c.QueuePosition)
+		t.Errorf("50 later crawls have passed it, and it is at %d", c.QueuePosition)
 	}
-	knownbug.Shows(t, "5000", breach)
 }
