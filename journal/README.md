@@ -326,6 +326,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 477 | [Why the slowest small crawls are slow](477-the-slowest-small-crawls.md) |
 | 480 | [A crawl may take what its weight is worth](480-what-a-weight-is-worth.md) |
 | 481 | [Polite crawls on full cores](481-polite-crawls-on-full-cores.md) |
+| 495 | [A run explains its tail, and four judges are mended](495-a-run-explains-its-tail.md) |
 | 490 | [The gate waits for memory](490-the-gate-waits-for-memory.md) |
 | 491 | [Why a list of 20 million seeds was slow](491-why-a-seed-list-was-slow.md) |
 | 492 | [The CPU of more workers, of the leader and of a URL](492-the-cpu-of-workers-and-the-leader.md) |
