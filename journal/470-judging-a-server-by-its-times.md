@@ -21,7 +21,7 @@ The gate did both (bugs 4505 to 4507). It compared a site with its neighbours, a
 | The halving goes by the connections in use | Halving a width of 22 does nothing for a server at which 12 are used |
 | If the next answers are not 1.4 times as quick, slowness is ignored for ten minutes. The ledger keeps that | A machine that its host pauses in bursts would be halved at each burst |
 | The same holds if the slowness returns while the width is still halved. Such a server also gets no trial until it has its connections back | A machine that is unevenly slow is often quicker by chance. With only the first rule, 25 of 40 such machines were halved again. Now none is |
-| The ledger keeps no times | A new leader cannot misjudge by what it has not measured. It is blind for four answers of each site |
+| The ledger keeps what is usual for a widened host, but not for an address's sites | Those are too many. A new leader measures them anew, and gives an address that was lately halved a trial |
 
 **Strain** bounds growth where slowness is blind. With 200 sites on a server that gives 20 answers a second, no site has four answers until the width is over 60. Crawls of one page each never have.
 So while a width grows, a doubling of all answers together sets off a trial: half the width for about 4 s, and then the whole again. The server is halved only if seven answers in eight were clearly slower at the whole width, both before and after.
@@ -60,6 +60,7 @@ In simulation, ten kinds of healthy server had no halving in 40 seeds of three m
 | The trial compares means | One tenant lost 108 s of 240 on real processes. A narrow width goes mostly to the heavy crawls, whose sites were the quick ones, so halving seemed to help |
 | The trial compares each crawl with itself, and others with their tenant | 10 of 60 runs of two mixes were still halved. A trial has too few answers of each crawl |
 | The width goes on growing during a trial | At the weakest server it gained more in a trial than the halving took: 17 to 20 times as slow |
+| The ledger keeps no times at all | In `fragile-hosts` the leader died while the weak host was strained. The new one took that as usual, and widened the host from 9 to 25. It was 7 times as slow, and the audit failed |
 | Give the connections back at once if a halving did not help | Not built. Site owners are promised 30 s, and one connection a second |
 | A ticker that notices the worker's pauses | Not built. It cannot shorten a rest safely, since the answer may have come at the pause's very end |
 | `tcpi_last_data_recv`, which needs no `recvmsg` | Not built. It counts in ticks, which stand still on a paused virtual machine, so we expect it to shorten rests there |

@@ -337,7 +337,7 @@ func (g *Gate) Notes(now time.Time) map[string]*wire.HostNote {
 func (g *Gate) noteWidth(w *width) {
 	note := &wire.HostWidth{
 		Connections: int32(w.connections), Halved: g.clock.unixNano(w.halvedAt), Grows: g.clock.unixNano(w.growAt),
-		FutileUntil: g.clock.unixNano(w.slowness.futileUntil), Robots: w.robots,
+		FutileUntil: g.clock.unixNano(w.slowness.futileUntil), Robots: w.robots, Usuals: w.usuals.encode(),
 	}
 	for _, e := range w.embedders {
 		note.Embedders = append(note.Embedders, &wire.Embedder{Domain: e.domain, Tenant: e.tenant, Fetched: e.fetched, SeenUnix: g.clock.time(e.seen).Unix()})
@@ -390,6 +390,9 @@ func (g *Gate) restoreWidth(w *width, note *wire.HostWidth) {
 	if w.growAt <= g.now { // Otherwise a halving may still hold it back.
 		w.grewAt = g.now
 	}
+	w.usuals.decode(g.now, note.Usuals)
+	// What was usual for an address's sites is lost, and may be learned anew while we strain it. So one that was lately halved gets a trial.
+	w.strain.again = len(note.Usuals) == 0 && g.now < w.halvedAt+provenFor && w.slowness.futileUntil <= g.now
 	for _, e := range note.Embedders {
 		w.embedders = append(w.embedders, embedder{e.Domain, e.Tenant, e.Fetched, g.clock.instant(time.Unix(e.SeenUnix, 0))})
 	}

@@ -6,6 +6,8 @@ package gate
 import (
 	"maps"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
 const (
@@ -29,9 +31,29 @@ type usual struct {
 	took    float64
 	answers int // including the first
 	at      instant
+	noted   float64 // took, as the ledger has it
 }
 
 type usuals [answerKinds]usual
+
+// encode is for the ledger.
+func (all *usuals) encode() (times []*wire.UsualTime) {
+	for kind, u := range all {
+		if u.isKnown() {
+			all[kind].noted = u.took
+			times = append(times, &wire.UsualTime{Kind: int32(kind), Took: u.took, Answers: int64(u.answers)})
+		}
+	}
+	return times
+}
+
+func (all *usuals) decode(now instant, times []*wire.UsualTime) {
+	for _, t := range times {
+		if t.Kind >= 0 && int(t.Kind) < len(all) {
+			all[t.Kind] = usual{t.Took, int(t.Answers), now, t.Took}
+		}
+	}
+}
 
 func (u *usual) isKnown() bool { return u.answers > usualAfter }
 

@@ -2,6 +2,7 @@ package gate
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"testing"
@@ -293,5 +294,45 @@ func TestOneTenantsSlowerSitesDoNotHalveAServerThatWasOnceStrained(t *testing.T)
 	start(200, site{latency: 2 * second}, simCrawl{Policy: polite, embedDelay: 30 * ms, pages: 4})
 	if s.run(2 * time.Minute); len(s.changed(Strained)) == 0 || len(s.halvings()) > before {
 		t.Error(s.changes)
+	}
+}
+
+// The new gate first hears of the server when that is already strained.
+func TestANewLeaderGoesOnSparingAWeakServer(t *testing.T) {
+	for name, begin := range map[string]func() (*sim, int){
+		"a host": func() (*sim, int) {
+			s := oneSite(t, simConfig{}, site{latency: 250 * ms, server: &server{cores: make([]time.Duration, 1)}})
+			s.embedders(100, 500*ms, endless, ownDomain)
+			return s, 8
+		},
+		"an address": func() (*sim, int) {
+			s, start := platform(t, 1)
+			start(200, site{latency: 200 * ms, server: &server{cores: make([]time.Duration, 4)}}, article(0))
+			return s, 29
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, strainedAt := begin()
+			s.run(2 * time.Minute)
+			widest := func() (most int) {
+				for _, w := range s.leader().gate.widths {
+					most = max(most, w.connections)
+				}
+				return most
+			}
+			for widest() > strainedAt-3 {
+				s.run(100 * ms)
+			}
+			for widest() < strainedAt {
+				s.run(100 * ms)
+			}
+			s.leader().gate.noteWidth(slices.Collect(maps.Values(s.leader().gate.widths))[0])
+			s.run(heartbeat)
+			s.replaceLeader(second, 0)
+			s.changes = nil
+			if s.run(30 * second); len(s.halvings()) == 0 || s.halvings()[0].From > strainedAt+6 {
+				t.Error(s.changes)
+			}
+		})
 	}
 }

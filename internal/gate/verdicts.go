@@ -114,7 +114,11 @@ func (g *Gate) observeAtHost(w *width, c *claim, a answer) {
 	if c.usuals == nil {
 		c.usuals = &usuals{}
 	}
-	g.observe(w, c.host, a, &c.usuals[a.kind], &w.usuals[a.kind])
+	u := &w.usuals[a.kind]
+	g.observe(w, c.host, a, &c.usuals[a.kind], u)
+	if u.isKnown() && math.Abs(u.took-u.noted) > clearly/2 { // The next gate would judge by the old time.
+		g.unsavedWidths[w] = struct{}{}
+	}
 }
 
 // observeAtAddress takes one answer a second from each host, so that no single site, however

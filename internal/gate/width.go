@@ -31,7 +31,7 @@ const (
 // the server says that it is overloaded, or takes twice as long to answer (slowness.go, strain.go).
 //
 // It outlasts the claims on its host, and through the ledger it outlasts the gate.
-// The times of answers do not, so a new gate judges nothing until it has measured them itself.
+// So does what is usual for a host. A new gate must measure that anew for each of an address's sites.
 type width struct {
 	name   string
 	expiry place[width]

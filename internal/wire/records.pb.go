@@ -1657,6 +1657,7 @@ type HostWidth struct {
 	FutileUntil   int64                  `protobuf:"varint,8,opt,name=futile_until,json=futileUntil,proto3" json:"futile_until,omitempty"` // it is not halved for slowness before then, since that did not help
 	Embedders     []*Embedder            `protobuf:"bytes,6,rep,name=embedders,proto3" json:"embedders,omitempty"`                         // oldest first
 	Robots        []*RobotsRules         `protobuf:"bytes,7,rep,name=robots,proto3" json:"robots,omitempty"`                               // that serve all crawls
+	Usuals        []*UsualTime           `protobuf:"bytes,9,rep,name=usuals,proto3" json:"usuals,omitempty"`                               // of a host
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1733,6 +1734,74 @@ func (x *HostWidth) GetRobots() []*RobotsRules {
 	return nil
 }
 
+func (x *HostWidth) GetUsuals() []*UsualTime {
+	if x != nil {
+		return x.Usuals
+	}
+	return nil
+}
+
+// UsualTime is how long a host takes to begin one kind of answer.
+type UsualTime struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          int32                  `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`       // an Answer
+	Took          float64                `protobuf:"fixed64,2,opt,name=took,proto3" json:"took,omitempty"`      // the mean of the logarithms, of seconds
+	Answers       int64                  `protobuf:"varint,3,opt,name=answers,proto3" json:"answers,omitempty"` // in that mean
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsualTime) Reset() {
+	*x = UsualTime{}
+	mi := &file_records_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsualTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsualTime) ProtoMessage() {}
+
+func (x *UsualTime) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsualTime.ProtoReflect.Descriptor instead.
+func (*UsualTime) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *UsualTime) GetKind() int32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *UsualTime) GetTook() float64 {
+	if x != nil {
+		return x.Took
+	}
+	return 0
+}
+
+func (x *UsualTime) GetAnswers() int64 {
+	if x != nil {
+		return x.Answers
+	}
+	return 0
+}
+
 // Embedder is a registered domain whose pages embed a host's files.
 type Embedder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1746,7 +1815,7 @@ type Embedder struct {
 
 func (x *Embedder) Reset() {
 	*x = Embedder{}
-	mi := &file_records_proto_msgTypes[20]
+	mi := &file_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1827,7 @@ func (x *Embedder) String() string {
 func (*Embedder) ProtoMessage() {}
 
 func (x *Embedder) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[20]
+	mi := &file_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1840,7 @@ func (x *Embedder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Embedder.ProtoReflect.Descriptor instead.
 func (*Embedder) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{20}
+	return file_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Embedder) GetDomain() uint32 {
@@ -1814,7 +1883,7 @@ type Retirement struct {
 
 func (x *Retirement) Reset() {
 	*x = Retirement{}
-	mi := &file_records_proto_msgTypes[21]
+	mi := &file_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +1895,7 @@ func (x *Retirement) String() string {
 func (*Retirement) ProtoMessage() {}
 
 func (x *Retirement) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[21]
+	mi := &file_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +1908,7 @@ func (x *Retirement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retirement.ProtoReflect.Descriptor instead.
 func (*Retirement) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{21}
+	return file_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Retirement) GetNewest() string {
@@ -1874,7 +1943,7 @@ type RetiredRetry struct {
 
 func (x *RetiredRetry) Reset() {
 	*x = RetiredRetry{}
-	mi := &file_records_proto_msgTypes[22]
+	mi := &file_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +1955,7 @@ func (x *RetiredRetry) String() string {
 func (*RetiredRetry) ProtoMessage() {}
 
 func (x *RetiredRetry) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[22]
+	mi := &file_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +1968,7 @@ func (x *RetiredRetry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredRetry.ProtoReflect.Descriptor instead.
 func (*RetiredRetry) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{22}
+	return file_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RetiredRetry) GetTenant() string {
@@ -1940,7 +2009,7 @@ type KeptCrawl struct {
 
 func (x *KeptCrawl) Reset() {
 	*x = KeptCrawl{}
-	mi := &file_records_proto_msgTypes[23]
+	mi := &file_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2021,7 @@ func (x *KeptCrawl) String() string {
 func (*KeptCrawl) ProtoMessage() {}
 
 func (x *KeptCrawl) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[23]
+	mi := &file_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2034,7 @@ func (x *KeptCrawl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptCrawl.ProtoReflect.Descriptor instead.
 func (*KeptCrawl) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{23}
+	return file_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *KeptCrawl) GetTenant() string {
@@ -2084,7 +2153,7 @@ type ErasureCheck struct {
 
 func (x *ErasureCheck) Reset() {
 	*x = ErasureCheck{}
-	mi := &file_records_proto_msgTypes[24]
+	mi := &file_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +2165,7 @@ func (x *ErasureCheck) String() string {
 func (*ErasureCheck) ProtoMessage() {}
 
 func (x *ErasureCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[24]
+	mi := &file_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2109,7 +2178,7 @@ func (x *ErasureCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureCheck.ProtoReflect.Descriptor instead.
 func (*ErasureCheck) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{24}
+	return file_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ErasureCheck) GetEpoch() int64 {
@@ -2136,7 +2205,7 @@ type RetiredBytes struct {
 
 func (x *RetiredBytes) Reset() {
 	*x = RetiredBytes{}
-	mi := &file_records_proto_msgTypes[25]
+	mi := &file_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2148,7 +2217,7 @@ func (x *RetiredBytes) String() string {
 func (*RetiredBytes) ProtoMessage() {}
 
 func (x *RetiredBytes) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[25]
+	mi := &file_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2161,7 +2230,7 @@ func (x *RetiredBytes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredBytes.ProtoReflect.Descriptor instead.
 func (*RetiredBytes) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{25}
+	return file_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RetiredBytes) GetBytes() int64 {
@@ -2184,7 +2253,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_records_proto_msgTypes[26]
+	mi := &file_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2196,7 +2265,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[26]
+	mi := &file_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2209,7 +2278,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{26}
+	return file_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Deletion) GetTenant() string {
@@ -2254,7 +2323,7 @@ type RetiredCrawl struct {
 
 func (x *RetiredCrawl) Reset() {
 	*x = RetiredCrawl{}
-	mi := &file_records_proto_msgTypes[27]
+	mi := &file_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2266,7 +2335,7 @@ func (x *RetiredCrawl) String() string {
 func (*RetiredCrawl) ProtoMessage() {}
 
 func (x *RetiredCrawl) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[27]
+	mi := &file_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2279,7 +2348,7 @@ func (x *RetiredCrawl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredCrawl.ProtoReflect.Descriptor instead.
 func (*RetiredCrawl) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{27}
+	return file_records_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RetiredCrawl) GetRecord() *CrawlRecord {
@@ -2340,7 +2409,7 @@ type ScheduleRecord struct {
 
 func (x *ScheduleRecord) Reset() {
 	*x = ScheduleRecord{}
-	mi := &file_records_proto_msgTypes[28]
+	mi := &file_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2352,7 +2421,7 @@ func (x *ScheduleRecord) String() string {
 func (*ScheduleRecord) ProtoMessage() {}
 
 func (x *ScheduleRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[28]
+	mi := &file_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2365,7 +2434,7 @@ func (x *ScheduleRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleRecord.ProtoReflect.Descriptor instead.
 func (*ScheduleRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{28}
+	return file_records_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ScheduleRecord) GetTenant() string {
@@ -2475,7 +2544,7 @@ type SiteRecord struct {
 
 func (x *SiteRecord) Reset() {
 	*x = SiteRecord{}
-	mi := &file_records_proto_msgTypes[29]
+	mi := &file_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2487,7 +2556,7 @@ func (x *SiteRecord) String() string {
 func (*SiteRecord) ProtoMessage() {}
 
 func (x *SiteRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[29]
+	mi := &file_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2500,7 +2569,7 @@ func (x *SiteRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteRecord.ProtoReflect.Descriptor instead.
 func (*SiteRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{29}
+	return file_records_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SiteRecord) GetCollection() string {
@@ -2569,7 +2638,7 @@ type RunResult struct {
 
 func (x *RunResult) Reset() {
 	*x = RunResult{}
-	mi := &file_records_proto_msgTypes[30]
+	mi := &file_records_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2581,7 +2650,7 @@ func (x *RunResult) String() string {
 func (*RunResult) ProtoMessage() {}
 
 func (x *RunResult) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[30]
+	mi := &file_records_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2594,7 +2663,7 @@ func (x *RunResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunResult.ProtoReflect.Descriptor instead.
 func (*RunResult) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{30}
+	return file_records_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RunResult) GetCrawl() string {
@@ -2676,7 +2745,7 @@ type ScheduleRuns struct {
 
 func (x *ScheduleRuns) Reset() {
 	*x = ScheduleRuns{}
-	mi := &file_records_proto_msgTypes[31]
+	mi := &file_records_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2688,7 +2757,7 @@ func (x *ScheduleRuns) String() string {
 func (*ScheduleRuns) ProtoMessage() {}
 
 func (x *ScheduleRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[31]
+	mi := &file_records_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2701,7 +2770,7 @@ func (x *ScheduleRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleRuns.ProtoReflect.Descriptor instead.
 func (*ScheduleRuns) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{31}
+	return file_records_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ScheduleRuns) GetDue() int64 {
@@ -2798,7 +2867,7 @@ type Webhooks struct {
 
 func (x *Webhooks) Reset() {
 	*x = Webhooks{}
-	mi := &file_records_proto_msgTypes[32]
+	mi := &file_records_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2810,7 +2879,7 @@ func (x *Webhooks) String() string {
 func (*Webhooks) ProtoMessage() {}
 
 func (x *Webhooks) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[32]
+	mi := &file_records_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2823,7 +2892,7 @@ func (x *Webhooks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Webhooks.ProtoReflect.Descriptor instead.
 func (*Webhooks) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{32}
+	return file_records_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Webhooks) GetWebhooks() []*Webhook {
@@ -2847,7 +2916,7 @@ type Webhook struct {
 
 func (x *Webhook) Reset() {
 	*x = Webhook{}
-	mi := &file_records_proto_msgTypes[33]
+	mi := &file_records_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2859,7 +2928,7 @@ func (x *Webhook) String() string {
 func (*Webhook) ProtoMessage() {}
 
 func (x *Webhook) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[33]
+	mi := &file_records_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2872,7 +2941,7 @@ func (x *Webhook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Webhook.ProtoReflect.Descriptor instead.
 func (*Webhook) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{33}
+	return file_records_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Webhook) GetId() string {
@@ -2928,7 +2997,7 @@ type WebhookStatus struct {
 
 func (x *WebhookStatus) Reset() {
 	*x = WebhookStatus{}
-	mi := &file_records_proto_msgTypes[34]
+	mi := &file_records_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2940,7 +3009,7 @@ func (x *WebhookStatus) String() string {
 func (*WebhookStatus) ProtoMessage() {}
 
 func (x *WebhookStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[34]
+	mi := &file_records_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2953,7 +3022,7 @@ func (x *WebhookStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WebhookStatus.ProtoReflect.Descriptor instead.
 func (*WebhookStatus) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{34}
+	return file_records_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WebhookStatus) GetError() string {
@@ -2991,7 +3060,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_records_proto_msgTypes[35]
+	mi := &file_records_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3003,7 +3072,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[35]
+	mi := &file_records_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3016,7 +3085,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{35}
+	return file_records_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Event) GetWaiting() []string {
@@ -3108,7 +3177,7 @@ type EventBatch struct {
 
 func (x *EventBatch) Reset() {
 	*x = EventBatch{}
-	mi := &file_records_proto_msgTypes[36]
+	mi := &file_records_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3120,7 +3189,7 @@ func (x *EventBatch) String() string {
 func (*EventBatch) ProtoMessage() {}
 
 func (x *EventBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[36]
+	mi := &file_records_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3133,7 +3202,7 @@ func (x *EventBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventBatch.ProtoReflect.Descriptor instead.
 func (*EventBatch) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{36}
+	return file_records_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *EventBatch) GetTenant() string {
@@ -3166,7 +3235,7 @@ type Events struct {
 
 func (x *Events) Reset() {
 	*x = Events{}
-	mi := &file_records_proto_msgTypes[37]
+	mi := &file_records_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3178,7 +3247,7 @@ func (x *Events) String() string {
 func (*Events) ProtoMessage() {}
 
 func (x *Events) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[37]
+	mi := &file_records_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3191,7 +3260,7 @@ func (x *Events) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Events.ProtoReflect.Descriptor instead.
 func (*Events) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{37}
+	return file_records_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Events) GetEvents() []*Event {
@@ -3381,14 +3450,19 @@ const file_records_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a:\n" +
 	"\fReadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x05\x10\x06\"\xed\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x05\x10\x06\"\x9b\x02\n" +
 	"\tHostWidth\x12 \n" +
 	"\vconnections\x18\x01 \x01(\x05R\vconnections\x12\x16\n" +
 	"\x06halved\x18\x02 \x01(\x03R\x06halved\x12\x14\n" +
 	"\x05grows\x18\x03 \x01(\x03R\x05grows\x12!\n" +
 	"\ffutile_until\x18\b \x01(\x03R\vfutileUntil\x121\n" +
 	"\tembedders\x18\x06 \x03(\v2\x13.fairshare.EmbedderR\tembedders\x12.\n" +
-	"\x06robots\x18\a \x03(\v2\x16.fairshare.RobotsRulesR\x06robotsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"q\n" +
+	"\x06robots\x18\a \x03(\v2\x16.fairshare.RobotsRulesR\x06robots\x12,\n" +
+	"\x06usuals\x18\t \x03(\v2\x14.fairshare.UsualTimeR\x06usualsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"M\n" +
+	"\tUsualTime\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\x05R\x04kind\x12\x12\n" +
+	"\x04took\x18\x02 \x01(\x01R\x04took\x12\x18\n" +
+	"\aanswers\x18\x03 \x01(\x03R\aanswers\"q\n" +
 	"\bEmbedder\x12\x16\n" +
 	"\x06domain\x18\x01 \x01(\aR\x06domain\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\aR\x06tenant\x12\x18\n" +
@@ -3535,7 +3609,7 @@ func file_records_proto_rawDescGZIP() []byte {
 	return file_records_proto_rawDescData
 }
 
-var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_records_proto_goTypes = []any{
 	(*CrawlRecord)(nil),    // 0: fairshare.CrawlRecord
 	(*Suspicion)(nil),      // 1: fairshare.Suspicion
@@ -3557,65 +3631,67 @@ var file_records_proto_goTypes = []any{
 	(*HostRecord)(nil),     // 17: fairshare.HostRecord
 	(*HostNote)(nil),       // 18: fairshare.HostNote
 	(*HostWidth)(nil),      // 19: fairshare.HostWidth
-	(*Embedder)(nil),       // 20: fairshare.Embedder
-	(*Retirement)(nil),     // 21: fairshare.Retirement
-	(*RetiredRetry)(nil),   // 22: fairshare.RetiredRetry
-	(*KeptCrawl)(nil),      // 23: fairshare.KeptCrawl
-	(*ErasureCheck)(nil),   // 24: fairshare.ErasureCheck
-	(*RetiredBytes)(nil),   // 25: fairshare.RetiredBytes
-	(*Deletion)(nil),       // 26: fairshare.Deletion
-	(*RetiredCrawl)(nil),   // 27: fairshare.RetiredCrawl
-	(*ScheduleRecord)(nil), // 28: fairshare.ScheduleRecord
-	(*SiteRecord)(nil),     // 29: fairshare.SiteRecord
-	(*RunResult)(nil),      // 30: fairshare.RunResult
-	(*ScheduleRuns)(nil),   // 31: fairshare.ScheduleRuns
-	(*Webhooks)(nil),       // 32: fairshare.Webhooks
-	(*Webhook)(nil),        // 33: fairshare.Webhook
-	(*WebhookStatus)(nil),  // 34: fairshare.WebhookStatus
-	(*Event)(nil),          // 35: fairshare.Event
-	(*EventBatch)(nil),     // 36: fairshare.EventBatch
-	(*Events)(nil),         // 37: fairshare.Events
-	nil,                    // 38: fairshare.SignIn.RolesEntry
-	nil,                    // 39: fairshare.HostNote.RefusalsEntry
-	nil,                    // 40: fairshare.HostNote.ReadersEntry
-	(*SeedListRef)(nil),    // 41: fairshare.SeedListRef
-	(*Lease)(nil),          // 42: fairshare.Lease
-	(*RobotsRules)(nil),    // 43: fairshare.RobotsRules
-	(*Member)(nil),         // 44: fairshare.Member
-	(*Head)(nil),           // 45: fairshare.Head
-	(*SealedFile)(nil),     // 46: fairshare.SealedFile
-	(*Ref)(nil),            // 47: fairshare.Ref
+	(*UsualTime)(nil),      // 20: fairshare.UsualTime
+	(*Embedder)(nil),       // 21: fairshare.Embedder
+	(*Retirement)(nil),     // 22: fairshare.Retirement
+	(*RetiredRetry)(nil),   // 23: fairshare.RetiredRetry
+	(*KeptCrawl)(nil),      // 24: fairshare.KeptCrawl
+	(*ErasureCheck)(nil),   // 25: fairshare.ErasureCheck
+	(*RetiredBytes)(nil),   // 26: fairshare.RetiredBytes
+	(*Deletion)(nil),       // 27: fairshare.Deletion
+	(*RetiredCrawl)(nil),   // 28: fairshare.RetiredCrawl
+	(*ScheduleRecord)(nil), // 29: fairshare.ScheduleRecord
+	(*SiteRecord)(nil),     // 30: fairshare.SiteRecord
+	(*RunResult)(nil),      // 31: fairshare.RunResult
+	(*ScheduleRuns)(nil),   // 32: fairshare.ScheduleRuns
+	(*Webhooks)(nil),       // 33: fairshare.Webhooks
+	(*Webhook)(nil),        // 34: fairshare.Webhook
+	(*WebhookStatus)(nil),  // 35: fairshare.WebhookStatus
+	(*Event)(nil),          // 36: fairshare.Event
+	(*EventBatch)(nil),     // 37: fairshare.EventBatch
+	(*Events)(nil),         // 38: fairshare.Events
+	nil,                    // 39: fairshare.SignIn.RolesEntry
+	nil,                    // 40: fairshare.HostNote.RefusalsEntry
+	nil,                    // 41: fairshare.HostNote.ReadersEntry
+	(*SeedListRef)(nil),    // 42: fairshare.SeedListRef
+	(*Lease)(nil),          // 43: fairshare.Lease
+	(*RobotsRules)(nil),    // 44: fairshare.RobotsRules
+	(*Member)(nil),         // 45: fairshare.Member
+	(*Head)(nil),           // 46: fairshare.Head
+	(*SealedFile)(nil),     // 47: fairshare.SealedFile
+	(*Ref)(nil),            // 48: fairshare.Ref
 }
 var file_records_proto_depIdxs = []int32{
 	1,  // 0: fairshare.CrawlRecord.suspicion:type_name -> fairshare.Suspicion
-	41, // 1: fairshare.CrawlRecord.lists:type_name -> fairshare.SeedListRef
+	42, // 1: fairshare.CrawlRecord.lists:type_name -> fairshare.SeedListRef
 	8,  // 2: fairshare.TenantRecord.limits:type_name -> fairshare.TenantLimits
 	6,  // 3: fairshare.TenantRecord.sign_in:type_name -> fairshare.SignIn
-	38, // 4: fairshare.SignIn.roles:type_name -> fairshare.SignIn.RolesEntry
-	42, // 5: fairshare.LeaseRecord.lease:type_name -> fairshare.Lease
+	39, // 4: fairshare.SignIn.roles:type_name -> fairshare.SignIn.RolesEntry
+	43, // 5: fairshare.LeaseRecord.lease:type_name -> fairshare.Lease
 	15, // 6: fairshare.LedgerChanges.changes:type_name -> fairshare.LedgerChange
 	19, // 7: fairshare.HostNote.width:type_name -> fairshare.HostWidth
-	39, // 8: fairshare.HostNote.refusals:type_name -> fairshare.HostNote.RefusalsEntry
-	40, // 9: fairshare.HostNote.readers:type_name -> fairshare.HostNote.ReadersEntry
-	20, // 10: fairshare.HostWidth.embedders:type_name -> fairshare.Embedder
-	43, // 11: fairshare.HostWidth.robots:type_name -> fairshare.RobotsRules
-	44, // 12: fairshare.KeptCrawl.member:type_name -> fairshare.Member
-	0,  // 13: fairshare.RetiredCrawl.record:type_name -> fairshare.CrawlRecord
-	45, // 14: fairshare.RetiredCrawl.head:type_name -> fairshare.Head
-	46, // 15: fairshare.RetiredCrawl.files:type_name -> fairshare.SealedFile
-	23, // 16: fairshare.RetiredCrawl.kept:type_name -> fairshare.KeptCrawl
-	29, // 17: fairshare.ScheduleRecord.site:type_name -> fairshare.SiteRecord
-	30, // 18: fairshare.ScheduleRuns.ended:type_name -> fairshare.RunResult
-	30, // 19: fairshare.ScheduleRuns.good:type_name -> fairshare.RunResult
-	33, // 20: fairshare.Webhooks.webhooks:type_name -> fairshare.Webhook
-	47, // 21: fairshare.EventBatch.ref:type_name -> fairshare.Ref
-	47, // 22: fairshare.EventBatch.twin:type_name -> fairshare.Ref
-	35, // 23: fairshare.Events.events:type_name -> fairshare.Event
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	40, // 8: fairshare.HostNote.refusals:type_name -> fairshare.HostNote.RefusalsEntry
+	41, // 9: fairshare.HostNote.readers:type_name -> fairshare.HostNote.ReadersEntry
+	21, // 10: fairshare.HostWidth.embedders:type_name -> fairshare.Embedder
+	44, // 11: fairshare.HostWidth.robots:type_name -> fairshare.RobotsRules
+	20, // 12: fairshare.HostWidth.usuals:type_name -> fairshare.UsualTime
+	45, // 13: fairshare.KeptCrawl.member:type_name -> fairshare.Member
+	0,  // 14: fairshare.RetiredCrawl.record:type_name -> fairshare.CrawlRecord
+	46, // 15: fairshare.RetiredCrawl.head:type_name -> fairshare.Head
+	47, // 16: fairshare.RetiredCrawl.files:type_name -> fairshare.SealedFile
+	24, // 17: fairshare.RetiredCrawl.kept:type_name -> fairshare.KeptCrawl
+	30, // 18: fairshare.ScheduleRecord.site:type_name -> fairshare.SiteRecord
+	31, // 19: fairshare.ScheduleRuns.ended:type_name -> fairshare.RunResult
+	31, // 20: fairshare.ScheduleRuns.good:type_name -> fairshare.RunResult
+	34, // 21: fairshare.Webhooks.webhooks:type_name -> fairshare.Webhook
+	48, // 22: fairshare.EventBatch.ref:type_name -> fairshare.Ref
+	48, // 23: fairshare.EventBatch.twin:type_name -> fairshare.Ref
+	36, // 24: fairshare.Events.events:type_name -> fairshare.Event
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }
@@ -3633,7 +3709,7 @@ func file_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_records_proto_rawDesc), len(file_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
