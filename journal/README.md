@@ -21,6 +21,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 103 | [Equal payloads within a crawl are still stored twice](103-equal-payloads.md) |
 | 485 | [Spans follow the bytes, and not the borrowers](485-spans-follow-the-bytes.md) |
 | 486 | [Sealing without rounds](486-sealing-without-rounds.md) |
+| 487 | [The mail of 25,000 pages a second](487-the-mail-of-a-giant.md) |
 
 | | The ledger and leases |
 |---|---|

@@ -17,6 +17,7 @@ const (
 	ByDiskFull    Bottleneck = "disk_full" // pages could not be kept, and are tried again
 	ByStore       Bottleneck = "store"     // a coordinator may conclude this too
 	BySealing     Bottleneck = "sealing"
+	ByParts       Bottleneck = "parts"    // a part waits for its root to take its pages, or for other parts to take its links
 	ByRenderer    Bottleneck = "renderer" // it has nothing to fetch until more pages have been rendered
 	ByTrial       Bottleneck = "trial"
 )

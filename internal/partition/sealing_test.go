@@ -64,6 +64,17 @@ func TestAPartSendsNoMailWhileTheRootHasNoRoomForIt(t *testing.T) {
 	})
 }
 
+func TestAPartWhoseMailIsNotTakenBlamesTheOtherPartsAndNotTheStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newAlbum(t, rand.New(rand.NewPCG(1, 0)), 2, func(*crawl.Limits) {}).parts[0]
+		b.p.division.news = []*wire.Parcel{{Bucket: wire.AllBuckets - 1, Data: make([]byte, maxUnconfirmedMailBytes)}}
+		b.p.commitLog.changes.results++
+		if b.commit(); b.p.Demand(b.now).Limit != string(crawl.ByParts) {
+			t.Errorf("its limit is %q", b.p.Demand(b.now).Limit)
+		}
+	})
+}
+
 func TestAHolderTakesRecordsOnlyWhileItsNextCommitIsSmall(t *testing.T) {
 	b := newBench(t, func(*crawl.Spec) {})
 	var charged int64

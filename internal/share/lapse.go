@@ -93,7 +93,8 @@ func debit(accounts []*account, slotSeconds float64) {
 // whether it has work for its share and does not get on with it. Its own sites and pages are no such reason.
 func (a *account) stalls(now time.Time) bool {
 	w, limit := a.holder, crawl.Bottleneck(a.demand.Limit)
-	return w == nil || now.Sub(w.heard) > silenceTime || w.usage.WebFailingMs > 0 || limit == crawl.ByStore ||
+	cannotSave := limit == crawl.ByStore || limit == crawl.ByParts
+	return w == nil || now.Sub(w.heard) > silenceTime || w.usage.WebFailingMs > 0 || cannotSave ||
 		a.overstated && a.demand.Slots > a.worth && limit != crawl.ByCPU && limit != crawl.ByHost
 }
 

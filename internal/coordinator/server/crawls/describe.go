@@ -171,6 +171,8 @@ func whyNotFaster(c api.Crawl) string {
 			return "Its pages wait to be copied into WARC files, and some of them are damaged in the store. Tell the operator."
 		}
 		return "Its pages are saved faster than they can be copied into WARC files, so it waits for that."
+	case crawl.ByParts:
+		return "It is divided into parts, which find links faster than they can hand them to each other, or cannot reach each other."
 	case crawl.ByStore:
 		return "The object store is slow, unreachable or full, so it waits for what it has fetched to be saved."
 	}
