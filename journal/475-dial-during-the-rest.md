@@ -15,7 +15,7 @@ A new connection loses one more for TCP, and one for TLS. Since the check for su
 
 A visit knows when its own next request is due. Between visits, the crawl's table announces its next turn at the host (`gate/announce.go`). It does so only while URLs wait there, and the crawl takes its turns as they come. So a crawl that lacks slots dials nothing in vain.
 A page that [must be the first on its connection](501-a-page-is-first-on-its-connection.md) has a kept one replaced in the same way.
-The dial begins three times as long before the request as the last dial took, and 50 ms more. It first waits for the site to hang up on the old connection, so the site never counts two. A request that comes sooner takes the dial over.
+The dial begins as long before the request as the line's quickest dial took, and 10 ms more. It first waits for the site to hang up on the old connection, so the site never counts two. A request that comes sooner takes the dial over.
 
 ## The numbers
 The round trip is 50 ms, and the machine was shared. The figure is the time that each request lost, as the site saw it.
@@ -25,11 +25,14 @@ The round trip is 50 ms, and the machine was shared. The figure is the time that
 | TLS, a delay of 500 ms | 52 ms | 83 ms | 52 ms |
 | no TLS, delays of 300 and 600 ms | | 63 ms | 52 ms |
 | the same, at a site that closes each connection after its answer | | 102 ms | 52 ms |
-| the same, at sites that close a connection which has no request within 30 to 200 ms | | 63 ms | 80 to 93 ms |
+| the same, at sites that close a connection which has no request within 30 to 200 ms | | 63 ms | 52 ms |
 
-The last row was 62 to 67 ms before each polite page needed a new connection. Real servers wait for seconds. These sites closed in order, by a reset, with 408 and with 400. None of 36 crawls lost a page, got a warning or asked for a page twice, and no site had two connections at once.
+The last row's sites closed in order, by a reset, with 408 and with 400. While spares still idled for long enough to meet that, none of 36 crawls lost a page, got a warning or asked for a page twice, and no site had two connections at once.
 
 ## What failed
+- **We first dialled three times as long ahead as the last dial had taken,** and 50 ms more, to allow for busy cores. An independent check showed that this runs away at a small server. A TLS handshake waits for a free process, our idle spares took the processes, and so each spare came sooner than the last.
+  Thirty crawls held 97% of a server's eight processes, where ecf4331f held 28%, and each visitor waited 0.8 s. Now they hold 32%. A dial on a busy worker is late more often for that.
+- We first threw away whatever a spare had met before its request was due. The same check showed that this lost a 503 with `Retry-After`, which some servers send as they accept a connection. A refused dial, a 429 and a 503 are now the request's outcome.
 - We first treated a spare that the site had closed like a kept connection that has failed, after which the line keeps none. The last row then lost 100 to 105 ms, with four times the connections. Now the line only gets no spares, for ten minutes.
 - An answer that the site sent before the request arrived was at first trusted on a spare, as it is on a new connection. But it may be the site's farewell.
 
@@ -51,7 +54,7 @@ We had the workers log four times for each request of the group `steady` in `rea
 | requests | 184,616 | 15,217 |
 
 So on idle cores a crawl loses 2.5 ms beyond the round trip, or 0.2% of its share. On full cores nearly all the loss is two waits for a core, which cost the same within a visit (9.0 ms) and between two (10.5 ms). The holder and its table add next to nothing.
-The fourth row is dials that were late. They began with a margin of 10 ms then, which we raised for that reason.
+The fourth row is dials that were late. That run still had the longer lead, so this row may be higher now.
 That explains a median share of 97% to 98% on busy machines. A VM whose host takes a fifth of its CPU should wait in the same two places, but we have not measured one.
 
 The first row could be won back by counting the rest from when the kernel got the last byte. We did not build that. `TCP_INFO` gives that time in ticks, which can stand still in a paused VM, and an error there shortens a rest. It would gain 1% of a share, on full cores only.

@@ -6,22 +6,27 @@ package fetch
 
 import (
 	"context"
+	"io"
+	"net"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/archive/warc"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/sys/lru"
 )
 
 const (
-	// A spare is begun leadFactor times as long before it is due as the last connection took to open, and leadMargin
-	// more, up to maxLead. That leaves one such time for the old connection to end, and one for bad luck.
-	leadFactor, leadMargin, maxLead = 3, 50 * time.Millisecond, 2 * time.Second
+	// A spare should be open for only about leadMargin before its request, since it may take up one of a small server's processes.
+	leadMargin = 10 * time.Millisecond
+	// maxOpening bounds how long a connection is expected to take.
+	maxOpening = time.Second
 	// spareLife is how long a spare waits for a request that is late.
 	spareLife = time.Second
-	// A line on which a spare has failed gets none for shunTime, since each might cost its site a second connection.
+	// A line whose site has closed a spare gets none for shunTime, since each might cost its site a second connection.
 	shunTime = 10 * time.Minute
 )
 
@@ -29,7 +34,7 @@ const (
 type Redial struct {
 	client *Client
 	line   line
-	took   time.Duration   // to open that connection
+	took   time.Duration   // see leastOpening
 	hungUp <-chan struct{} // closed once the site no longer counts it; nil if it is among the idle ones
 	stuck  func()          // as in its last request
 	isLeft bool
@@ -60,17 +65,13 @@ func (s *Series) leaveRedial(hungUp <-chan struct{}) {
 	}
 }
 
-func alreadyHungUp() <-chan struct{} {
-	hungUp := make(chan struct{})
-	close(hungUp)
-	return hungUp
-}
+func alreadyHungUp() <-chan struct{} { return closedAt(time.Time{}) }
 
 // IsKept reports whether the old connection is still open, so that only a request with First needs another.
 func (r *Redial) IsKept() bool { return r.hungUp == nil }
 
-// Lead is how long before the next request Dial should be called.
-func (r *Redial) Lead() time.Duration { return min(leadFactor*r.took+leadMargin, maxLead) }
+// Lead is how long before the next request Dial should be called. That leaves time for the old connection to end.
+func (r *Redial) Lead() time.Duration { return 2 * (r.took + leadMargin) }
 
 // Dial opens a connection for a request that is due then. It returns once a request has taken that, or none has come.
 // Only the first call dials, or a site could get many connections and no request.
@@ -89,17 +90,16 @@ func (r *Redial) Dial(ctx context.Context, due time.Time) {
 		}
 	}).Stop()
 
-	select { // A site may allow each client only one connection.
-	case <-r.endOld(ctx):
-	case <-s.taken: // The request would not have waited for that either.
-	case <-ctx.Done():
-		return
+	// A site may allow each client only one connection. A request that has come would not have waited for that either.
+	for _, ready := range []<-chan struct{}{r.endOld(ctx), closedAt(due.Add(-r.took - leadMargin))} {
+		select {
+		case <-ready:
+		case <-s.taken:
+		case <-ctx.Done():
+			return
+		}
 	}
-	conn, err := c.connect(ctx, r.line, due.Add(maxSilence), r.stuck)
-	if err != nil && c.spares.remove(s) { // No request pays for a failure that came before its time.
-		c.spares.shun(r.line)
-		return
-	}
+	conn, err := c.connect(ctx, r.line, due.Add(maxSilence), r.stuck) // A failure is the request's, which must heed a refusal.
 	select {
 	case s.outcome <- dialOutcome{conn, err}:
 	case <-ctx.Done():
@@ -107,6 +107,29 @@ func (r *Redial) Dial(ctx context.Context, due time.Time) {
 			conn.abandon()
 		}
 	}
+}
+
+func closedAt(at time.Time) <-chan struct{} {
+	event := make(chan struct{})
+	if left := time.Until(at); left > 0 {
+		time.AfterFunc(left, func() { close(event) })
+	} else {
+		close(event)
+	}
+	return event
+}
+
+type openingOf line
+
+// leastOpening takes the time that a new connection took, and returns the least of its line's. A longer one may
+// have waited for the server, and spares that came sooner on that account would make the server's queue longer still.
+func (c *Client) leastOpening(l line, took time.Duration) time.Duration {
+	least, isKnown := c.leastTimes.Get(openingOf(l)).(time.Duration)
+	if !isKnown || took < least {
+		least = min(took, maxOpening)
+		c.leastTimes.Put(openingOf(l), least, l.size())
+	}
+	return least
 }
 
 // endOld returns a channel that is closed once the site no longer counts the old connection.
@@ -176,6 +199,28 @@ func (c *Client) useSpare(ctx context.Context, req Request, to line, reader *tim
 }
 
 func (c *conn) isSpare() bool { return c.idled && !c.reused }
+
+func saysOverloaded(status int) bool {
+	return status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable
+}
+
+// takeEarlyRefusal follows isQuiet. A server that is overloaded may say so as it accepts a connection.
+// If this one has, the connection counts as new, and that will be read as the answer.
+func (c *conn) takeEarlyRefusal() bool {
+	if _, status := warc.StatusLine(string(c.early)); !c.isSpare() || !saysOverloaded(status) {
+		return false
+	}
+	c.idled, c.stray, c.twice = false, false, false
+	return true
+}
+
+// A replayed stream begins with what has been read from it already.
+type replayed struct {
+	net.Conn
+	all io.Reader
+}
+
+func (r replayed) Read(p []byte) (int, error) { return r.all.Read(p) }
 
 // spares are those that no request has taken, oldest first.
 type spares struct {

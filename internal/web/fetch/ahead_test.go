@@ -23,6 +23,7 @@ type farSite struct {
 	client  *Client
 	series  *Series
 	refuses atomic.Bool
+	queue   atomic.Int64 // nanoseconds that a dial takes longer
 }
 
 const farDial = 100 * time.Millisecond
@@ -30,7 +31,7 @@ const farDial = 100 * time.Millisecond
 func newFarSite(t *testing.T) *farSite {
 	s := &farSite{site: saying(helloAndGoodbye)}
 	s.client = newClient(t, Config{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
-		if time.Sleep(farDial); s.refuses.Load() {
+		if time.Sleep(farDial + time.Duration(s.queue.Load())); s.refuses.Load() {
 			return nil, errors.New("connection refused")
 		}
 		return s.dial(ctx, network, address)
@@ -90,15 +91,30 @@ func TestASpareServesNoRequestThatNeedsAnotherConnection(t *testing.T) {
 	}
 }
 
-func TestADialThatFailsBeforeItsRequestIsDueCostsNothing(t *testing.T) {
+func TestARefusedSpareIsItsRequestsFailure(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newFarSite(t)
 		s.refuses.Store(true)
-		s.series.Redial().Dial(t.Context(), time.Now().Add(time.Second))
+		go s.series.Redial().Dial(t.Context(), time.Now().Add(time.Second))
+		time.Sleep(time.Second)
 		s.refuses.Store(false)
+		if _, err := s.client.Do(t.Context(), Request{URL: "http://a.test/"}); CauseOf(err) != NoAnswer {
+			t.Errorf("the request got %v", err)
+		}
+	})
+}
+
+func TestASpareIdlesOnlyBrieflyHoweverLongTheServerKeptTheLastOneWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newFarSite(t)
+		s.queue.Store(int64(time.Second))
 		mustFetch(t, s.client, Request{URL: "http://a.test/", Series: s.series})
-		s.series.Redial().Dial(t.Context(), time.Now().Add(time.Second))
-		s.wantConnections(t, 2, 0) // The site is left alone for a while.
+		s.queue.Store(0)
+		go s.series.Redial().Dial(t.Context(), time.Now().Add(5*time.Second))
+		time.Sleep(5*time.Second - leadMargin - 1)
+		s.wantConnections(t, 2, 0)
+		time.Sleep(time.Nanosecond)
+		s.wantConnections(t, 3, 1)
 	})
 }
 
@@ -124,6 +140,25 @@ func newDoorway(t *testing.T) *doorway {
 	}})
 	d.series = d.client.NewSeries(t.Context())
 	return d
+}
+
+// redial dials as soon as it may, for a request that is never late.
+func (d *doorway) redial() {
+	r := d.series.Redial()
+	r.took = time.Hour
+	r.Dial(d.t.Context(), time.Now().Add(time.Hour))
+}
+
+// idleSpare returns the site's end of a spare that waits for its request, once that has been sent some last words.
+func (d *doorway) idleSpare(lastWords string) net.Conn {
+	old := d.fetch(nil)
+	go d.redial()
+	old.Close()
+	spare := d.accept()
+	io.WriteString(spare, lastWords)
+	spare.(*net.TCPConn).CloseWrite()
+	awaitDelivery(d.t, spare)
+	return spare
 }
 
 func (d *doorway) accept() net.Conn {
@@ -170,7 +205,7 @@ func TestASpareIsDialledOnlyOnceTheSiteHasHungUpOnTheLastConnection(t *testing.T
 			old = d.fetch(old)
 		}
 		d.series.Settle()
-		go d.series.Redial().Dial(t.Context(), time.Now().Add(time.Hour))
+		go d.redial()
 		io.Copy(io.Discard, old)
 		for range 1000 { // A hasty dial could begin meanwhile.
 			runtime.Gosched()
@@ -188,17 +223,20 @@ func TestASpareIsDialledOnlyOnceTheSiteHasHungUpOnTheLastConnection(t *testing.T
 func TestASiteThatClosesASpareCostsNoFailure(t *testing.T) {
 	for _, farewell := range []string{"", "HTTP/1.1 408 Request Timeout\r\n\r\n", "HTTP/1.1 400 Bad Request\r\nContent-Length: 0\r\n\r\n"} {
 		d := newDoorway(t)
-		old := d.fetch(nil)
-		go d.series.Redial().Dial(t.Context(), time.Now().Add(time.Hour))
-		old.Close()
-		spare := d.accept()
-		io.WriteString(spare, farewell)
-		spare.(*net.TCPConn).CloseWrite()
-		awaitDelivery(t, spare)
+		spare := d.idleSpare(farewell)
 		d.fetch(nil)
 		if got, _ := io.ReadAll(spare); len(got) > 0 {
 			t.Errorf("after %q the closed connection got %q", farewell, got)
 		}
+	}
+}
+
+func TestARefusalThatCameOnASpareIsItsRequestsAnswer(t *testing.T) {
+	d := newDoorway(t)
+	d.idleSpare("HTTP/1.1 503 Busy\r\nRetry-After: 15\r\nContent-Length: 0\r\n\r\n")
+	d.listener.Close()
+	if x := mustFetch(t, d.client, Request{URL: "http://a.test/"}); x.RetryAfter() != 15*time.Second {
+		t.Errorf("the request got %q", x.Head())
 	}
 }
 

@@ -35,7 +35,8 @@ type conn struct {
 	stray   bool // the site has sent more than was asked for
 	twice   bool // and that may have been a response
 
-	opening time.Duration // that its dial and its handshake took
+	opening time.Duration // see leastOpening
+	early   []byte        // the start of what isQuiet has found
 	slowest time.Duration // of its responses' first bytes
 
 	// With TLS:
@@ -136,9 +137,9 @@ func (c *conn) isQuiet() bool {
 	if c.http2 != nil {
 		return c.http2.isQuiet()
 	}
-	var one [1]byte
-	n, err := read(one[:])
-	c.stray, c.twice = n > 0, one[0] == 'H'
+	var start [len("HTTP/1.1 503 ")]byte
+	n, err := read(start[:])
+	c.stray, c.twice, c.early = n > 0, start[0] == 'H', start[:n]
 	return n == 0 && isTimeout(err) && (c.records == nil || !c.records.inRecord())
 }
 
