@@ -10,7 +10,7 @@ On cores that polite crawls had filled, [light ones stood still](bugs/4513-light
 - **A worker says how many of its small crawls are behind,** which means that a response has waited 250 ms for its turn. The offer falls while over a tenth are. Giants and the worst tenant do not count, since they can fill any core.
 - **A crawl that is behind waits for its last response** before its next request, so the backlog cannot fill the memory.
 - **Cores are short only after 4 s without idle time.** A worker that is starved alone, as under a quota, is found as before.
-- **The offer does not fall while the workers use under a tenth of their cores.**
+- **Workers that use under a tenth of their cores bear a wait of 50 ms, and spare their small crawls wholly.** Other programs cause that shortage.
 - **A worker asks for its long lease by itself,** when it waits on full cores. That cannot wait for the 4 s: loans lapsed in `TestALateLoanAbortsNothingWhileWorkersAreStarved`.
 
 ## Runs
@@ -47,5 +47,7 @@ With CPU to spare, we paused all workers twice in a row for 0.3 to 0.9 s, which 
 The slots in use were the same, 473 and 474, so that pattern had cost none.
 
 ## Wrong guesses
+- **That workers which use under a tenth of their cores would gain nothing by using less.** So we first withheld nothing there. But beside 14 spinning programs the kernel gave eight workers 6% of the core in all, and two giants choked them.
+  The waits were 0.4 s, the median start took 3.7 and 3.8 s, and polite crawls stopped for 30 s. At ecf4331f those were 0.2 s and 2 s.
 - **That the sparing of small crawls was the whole cause.** Without it the crawls still stopped in waves. The wait for the CPU stayed at 27 ms, which is one round of the kernel among eight processes, however far behind the workers were.
 - **That crawls whose limit is `cpu` would show the shortage.** The brake sets that limit too, on a worker that is half idle.

@@ -26,8 +26,9 @@ const (
 	// A worker that keeps its own core busy does not wait for it, so only this shows that shortage.
 	bearableBehind = 0.1
 
-	// Workers that use less than leastPart of their cores wait for other programs, and would gain nothing by using less still.
-	leastPart = 0.1
+	// Workers that use less than leastPart of their cores are crowded by other programs. They bear mildWait, and their small crawls
+	// are spared. Their giants are not: the kernel may give the workers no more than that part, and giants would choke them.
+	leastPart, mildWait = 0.1, 2 * bearableWait
 
 	// A worker that waits for loneWait, and loneFactor times as long as its neighbours, for loneSeconds, is short of CPU by itself, as under a quota.
 	loneWait, loneFactor, loneSeconds = 0.15, 6, 4.0
@@ -119,6 +120,8 @@ func pressureOn(now time.Time, workers []*worker) (p pressure) {
 	return p
 }
 
+func (p pressure) isCrowded() bool { return p.idle < ampleIdle && 0 < p.part && p.part < leastPart }
+
 // pace is the part by which an offer that is bearable grows in a request's time.
 func (p pressure) pace() float64 {
 	if p.wary {
@@ -173,7 +176,9 @@ func (p *Planner) spareSmall() {
 	}
 	for _, a := range short {
 		raise := upTo(a, a.latency()/longestGap)
-		if a.want <= 1 {
+		if a.want <= 1 && a.holder.crowded {
+			raise = upTo(a, 1)
+		} else if a.want <= 1 {
 			raise = max(raise, upTo(a, 1)*min(1, budget/needed))
 		}
 		a.share, *a.holder.offered = a.share+raise, *a.holder.offered+raise
@@ -230,7 +235,7 @@ func withhold(workers []*worker, p pressure, step float64) {
 	case excess <= 1:
 		ease := median(workers, func(w *worker) float64 { return w.ease })
 		offered *= math.Exp(min((1-excess)*p.pace()*(1+ease/easeSeconds)*step, 0.25))
-	case p.behind == 0 && 0 < p.part && p.part < leastPart:
+	case p.isCrowded() && p.wait < mildWait && p.behind == 0:
 		offered *= math.Exp(min((1-p.part/leastPart)*step, 0.25))
 	default:
 		// Slots that lie idle cost nothing, and those in use take time to come free.
@@ -247,6 +252,7 @@ func withhold(workers []*worker, p pressure, step float64) {
 	}
 	for _, w := range workers {
 		w.withheld, w.offer, w.offered = withheld, (1-withheld)*w.slots(), together
+		w.crowded = p.isCrowded()
 	}
 }
 

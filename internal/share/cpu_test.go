@@ -136,6 +136,25 @@ func TestWorkersLetGoOfWaitsThatTheyCannotShorten(t *testing.T) {
 	}
 }
 
+// The kernel gives the workers a sixteenth of the core, however much they ask for.
+func TestWorkersThatOthersCrowdHoldTheirGiantsBackAndSpareSmallCrawls(t *testing.T) {
+	p := NewPlanner()
+	m := newMachine(p, "a", 10, bears(20))
+	m.hold(0, wants("giant", 50, 1000))
+	crawls := m.holdPolite(60)
+	for _, usage := range m.reports {
+		usage.CpuPart = 0.006
+	}
+	if runMachines(p, 0, 60, m); m.used() > 30 {
+		t.Errorf("%.0f slots are in use where 20 can be served", m.used())
+	}
+	for _, d := range crawls[:20] {
+		if got := booked(p, d.Crawl); got < 0.95*d.Slots {
+			t.Errorf("the weight %d has %.2f slots of %v", d.Weight, got, d.Slots)
+		}
+	}
+}
+
 // The host of a virtual machine takes its CPU for 3 s in every 12, and the work that has piled up then fills its cores.
 func TestPausesOfAMachineWithTimeToSpareAreNoShortage(t *testing.T) {
 	p := NewPlanner()

@@ -6,9 +6,9 @@ Status: mended
 
 **Showed as** slots that were withheld on cores with time to spare. Any one such machine also made the leader plan every steady crawl of the cluster again.
 
-**Cause.** A mean wait of over 100 ms counted however idle the cores were, and one pause of 400 ms gives that. Waits that other programs cause took the offer down to its floor, which shortened nothing.
+**Cause.** A mean wait of over 100 ms counted however idle the cores were, and one pause of 400 ms gives that. And a mild wait that other programs caused took three quarters of the offer, which shortened nothing.
 
-**Fix.** Cores are short only after 4 s without idle time. The offer does not fall while the workers use under a tenth of their cores. Only the crawls of short workers cease to be steady. See [481](../481-polite-crawls-on-full-cores.md).
+**Fix.** Cores are short only after 4 s without idle time. Workers that use under a tenth of their cores bear a wait of 50 ms. Only the crawls of short workers cease to be steady. See [481](../481-polite-crawls-on-full-cores.md).
 
 **Cost.** A real shortage is answered up to 4 s later.
 
