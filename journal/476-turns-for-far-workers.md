@@ -21,7 +21,7 @@ Each cell has the worst crawl's part of the host's turns, and then how much of i
 | and of 59 such cuts, those that idle it for over 1 s | 11 | 6 | 8 | **59** |
 
 **We chose patience and notice.** Pushing gains nothing for near workers, and up to 14 points of a host's time for very far ones. But every pause of a worker then stops every shared host at which it only waits, and workers pause far more often than they are far. We did not build the push into the real program.
-On real processes, with 250 ms added to one worker's calls, the worst crawl's part rose from 0% to 94%.
+On real processes, with 250 ms added to one worker's calls, the worst crawl's part rose from 0% to 94% and 93%, in two runs. With 600 ms the far crawls had more turns than the near ones, and the worst of those had just under 90% in one minute.
 
 One late call at most doubles the measure. Otherwise a worker that had stood still once would be waited for, for 2 s, the next time.
 
