@@ -22,6 +22,8 @@ const (
 	slowFor, slowAnswers = 4 * time.Second, 16
 	// A halving is judged by as many, over at least checkFor.
 	checkFor = 3 * time.Second
+	// Over longSlow, one round's answers are enough for either. A server that is very slow gives few.
+	longSlow = 10 * time.Second
 	// futileFor is how long a halving that did not help is not repeated.
 	futileFor = 10 * time.Minute
 )
@@ -83,6 +85,7 @@ type slowness struct {
 
 	round      score
 	roundBegan instant
+	heardAt    instant // of the latest answer that could be compared
 
 	verdict   verdict // that is being checked
 	quickest  float64 // since then
@@ -93,28 +96,37 @@ type slowness struct {
 }
 
 // isLearning reports whether answers may change what is usual. Otherwise slowness would hide itself.
-func (s *slowness) isLearning(now instant) bool {
-	return s.phase == calm || s.phase == sparing || now >= s.since+holdOff
+func (s *slowness) isLearning() bool { return s.phase == calm || s.phase == sparing }
+
+// review must see every answer, also one that cannot be compared. It ends a phase whose sites are no longer asked.
+// That goes by when the request was sent, since a server that takes minutes is silent for as long.
+func (s *slowness) review(now instant, a answer) {
+	if a.sentAt >= s.heardAt+holdOff || s.phase == sparing && now >= s.since+holdOff {
+		s.enter(now, calm)
+	}
+}
+
+// suffice reports whether so many answers, over so long, allow a verdict.
+func suffice(answers int, lasted, least time.Duration) bool {
+	return answers >= slowAnswers && lasted >= least || answers >= roundAnswers && lasted >= longSlow
 }
 
 // hear takes in an answer that exceeded what is usual by so much.
 func (s *slowness) hear(now instant, a answer, excess float64) verdict {
-	if s.phase != calm && now >= s.since+holdOff { // The halving is over, or too few answers have come to tell.
-		s.enter(now, calm)
-	}
+	s.heardAt = now
 	if s.phase >= checking {
 		return s.check(now, a, excess)
 	}
 	if now < max(s.nextAfter, s.futileUntil, s.futileAlone[a.tenant]) {
 		return verdict{}
 	}
-	if s.round.answers == 0 || now >= s.roundBegan+holdOff {
-		s.round, s.roundBegan = score{}, now
+	if s.round.answers == 0 {
+		s.roundBegan = now
 	}
 	if s.round.add(excess); s.phase == suspecting {
 		s.heard.add(a.tenant, excess)
 	}
-	if s.round.answers < roundAnswers || now < s.roundBegan+roundLasts {
+	if s.round.answers < roundAnswers || now < s.roundBegan+roundLasts && a.sentAt > now-slowFor { // The next burst of such answers is far off.
 		return verdict{}
 	}
 	return s.endRound(now)
@@ -134,7 +146,7 @@ func (s *slowness) endRound(now instant) verdict {
 	case s.phase == calm:
 		return verdict{}
 	case round.mean() < clearly:
-	case now < s.since+slowFor || s.heard.answers < slowAnswers:
+	case !suffice(s.heard.answers, now-s.since, slowFor):
 		return verdict{}
 	case s.heard.hasDoubled():
 		return s.heard.blame(Slow, clearly)
@@ -165,7 +177,7 @@ func (s *slowness) check(now instant, a answer, excess float64) verdict {
 	if s.round.answers == 0 {
 		s.roundBegan = now
 	}
-	if s.round.add(excess); now < s.roundBegan+checkFor || s.round.answers < slowAnswers {
+	if s.round.add(excess); !suffice(s.round.answers, now-s.roundBegan, checkFor) {
 		return verdict{}
 	}
 	after := s.round

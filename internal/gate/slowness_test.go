@@ -336,3 +336,22 @@ func TestANewLeaderGoesOnSparingAWeakServer(t *testing.T) {
 		})
 	}
 }
+
+// Its answers come in bursts, with long silences between them.
+func TestAServerThatTakesHalfAMinuteIsHalvedOnce(t *testing.T) {
+	for _, sites := range []int{10, 16, 60} {
+		for _, takes := range []time.Duration{10 * second, 25 * second, 40 * second} {
+			s, start := platform(t, 1)
+			start(sites, site{latency: 200 * ms, shape: func(work time.Duration, _ bool, _ int) time.Duration {
+				if s.now > 40*second {
+					return work + takes
+				}
+				return work
+			}}, article(0))
+			s.run(9 * time.Minute)
+			if halvings := s.halvings(); len(halvings) != 1 || halvings[0].at > 46*second+2*takes || halvings[0].From > 50 {
+				t.Errorf("%d sites that take %v: %v", sites, takes, s.changes)
+			}
+		}
+	}
+}

@@ -67,7 +67,7 @@ func (s *strain) hear(now instant, a answer, isFirst bool, width int) verdict {
 		t.answers++
 		t.took += (a.took - s.level - t.took) / float64(t.answers)
 	}
-	if was := s.phase; now >= s.since+holdOff { // Too few answers have come to tell.
+	if was := s.phase; a.sentAt >= s.since+holdOff || was == easing && now >= s.since+holdOff { // Too few answers have come to tell.
 		if s.enter(now, watching); was == easing {
 			return verdict{do: endTrial}
 		}

@@ -138,13 +138,14 @@ func (g *Gate) observeAtAddress(h *host, a answer) {
 // observe compares an answer with the first that is known of what may be usual for it.
 func (g *Gate) observe(w *width, at commons, a answer, sources ...*usual) {
 	isFirst := sources[0].answers == 0
+	w.slowness.review(g.now, a)
 	for _, u := range sources {
 		if u.isKnown() {
 			g.apply(w, at, w.slowness.hear(g.now, a, a.took-u.took))
 			break
 		}
 	}
-	isLearning := w.slowness.isLearning(g.now)
+	isLearning := w.slowness.isLearning()
 	if isLearning {
 		for _, u := range sources {
 			u.learn(g.now, a.took)
@@ -156,9 +157,6 @@ func (g *Gate) observe(w *width, at commons, a answer, sources ...*usual) {
 		g.apply(w, at, w.strain.hear(g.now, a, isFirst, w.connections))
 	} else {
 		w.strain.yield(g.now, 0)
-	}
-	if w.slowness.phase == suspecting || w.strain.phase != watching {
-		w.growAt = max(w.growAt, g.now+growEvery)
 	}
 }
 

@@ -65,6 +65,11 @@ func (w *width) inForce(now instant) int {
 	return w.connections
 }
 
+// isInDoubt reports whether a verdict waits for further answers. Those of a host with one connection are not judged.
+func (w *width) isInDoubt() bool {
+	return w.connections > 1 && (w.slowness.phase == suspecting || w.strain.phase != watching)
+}
+
 // half goes by the connections that are in use, since to take away idle ones would spare the server nothing.
 func (w *width) half(inUse int) int { return max(min(w.connections, max(inUse, addressWidth))/2, 1) }
 
@@ -123,7 +128,7 @@ func (g *Gate) grow(w *width, current, ceiling int) instant {
 	switch {
 	case g.now < w.trialUntil:
 		return w.trialUntil
-	case current >= ceiling || !w.answered || w.answers < answersBeforeGrowth:
+	case current >= ceiling || !w.answered || w.answers < answersBeforeGrowth || w.isInDoubt():
 		return never
 	case g.now < w.growAt:
 		return w.growAt
