@@ -27,32 +27,34 @@ The gate did both (bugs 4505 to 4507). It compared a site with its neighbours, a
 So while a width grows, a doubling of all answers together sets off a trial: half the width for about 4 s, and then the whole again. The server is halved only if seven answers in eight were clearly slower at the whole width, both before and after.
 The comparison across sites thus only asks the question. A trial that shows nothing costs about 2 s of the address's work, and about 6 s of growth.
 
-**Our own pauses** are taken out by the kernel's time stamp of the last bytes read (`SO_TIMESTAMPNS`). That serves the rest after a response too.
+**Our own pauses** are taken out by the kernel's time stamp of the last bytes read (`SO_TIMESTAMPNS`). That serves the rest after a response too. In three runs in turn on a shared machine, a plain fetch took 19 µs with the stamps and 19 to 21 without. One on a kept TLS connection took 43 to 49 µs, and 37 to 46 without.
 
 ## Results
-On real processes, on four shared cores, with one run each. The first figures are the independent check's, at ecf4331f.
+On real processes, on four shared cores, over three or more runs as the code changed. The first figures are the independent check's, at ecf4331f.
 
 | | before | now |
 |---|---|---|
 | Cached front pages: seconds lost of 100 | 74 to 75 | none |
-| The same for one tenant: of 240 | 161 to 165 | 2 |
-| Slower sites after quick ones: of 120 | 46 to 59 | 6 |
-| 15 s of pauses at the sites' machine; addresses of their own lose 7 or 8 | 53 | 26, for one halving that was due |
+| The same for one tenant: of 240 | 161 to 165 | 2 to 3 |
+| Slower sites after quick ones: of 120 | 46 to 59 | 5 to 6 |
+| 15 s of pauses at the sites' machine; addresses of their own lose 7 or 8 | 53 | 24 to 26, for one halving that was due |
 | Requests in the minute after the workers' pauses | 32% | 100% |
-| The load on a server that is three times as slow, and has quick pictures | 96% | 47% |
+| The load on a server that is three times as slow, and has quick pictures | 96% | 45% to 56% |
 
-In simulation, ten kinds of healthy server had no halving in 40 seeds of three minutes each, through a change of leader. One of them stands still for a quarter of the time, in bursts.
+In simulation, ten kinds of healthy server had no halving in 25 seeds of three minutes each, through a change of leader. One of them stands still for a quarter of the time, in bursts.
 
 **The price is paid by weak servers,** since a verdict now takes some seconds. These are the worst of five seeds, from `go test ./internal/gate -run xxx -bench Feedback`.
 
 | the server | times as slow as when idle: before | now |
 |---|---|---|
 | a widened host that serves 4 a second | 1.74 | 1.93 |
-| one that serves 20 | 1.29 | 1.42 |
-| the same, with noisy times | 1.35 | 1.70 |
+| one that serves 20 | 1.29 | 1.41 |
+| the same, with noisy times | 1.35 | 1.61 |
 | 200 sites on one that serves 20 | 1.33 | 1.44 |
-| the same, with noisy times | 1.35 | 1.91 |
-| 200 sites on one that serves 4, which the first 8 connections overload | 5.8 | 7.2 |
+| the same, with noisy times | 1.35 | 1.87 |
+| 200 sites on one that serves 4, which the first 8 connections overload | 5.8 | 7.0 |
+
+In `lab run fragile-hosts`, through the deaths of a worker, the leader and all nodes, the weak host was 2.0 times as slow and the weak address 1.8. Files 29 and 30 have 1.6 and 1.3.
 
 ## What failed, and what we did not build
 | idea | what happened |
@@ -67,6 +69,7 @@ In simulation, ten kinds of healthy server had no halving in 40 seeds of three m
 
 ## What remains
 - A pause of a worker's whole machine stops its kernel too, and counts as the site's time. It halves nothing unless most answers at an address meet such pauses for five seconds.
+- A halving that is due still costs shares. In `real-machines`, [47 to 58 of 270 crawls](495-a-run-explains-its-tail.md) were under 90% unless the audit excused it.
 - Sites that all turn to slower pages at once look like a slowed server, and so do new crawls that ask a widened host for slower files. They get one halving.
 - A server that slows by itself is not halved if none of its sites has given four answers. It is no longer widened if our load is the cause.
 
