@@ -102,6 +102,23 @@ func TestASlowAnswerOutweighsTheRefusalOfItsRepeat(t *testing.T) {
 	})
 }
 
+// The coordinator waits five seconds for the store, and six for the check.
+func TestACheckThatIsAwaitedIsNotAskedForAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, err := behind(func(number int64, _ *http.Request) (*http.Response, error) {
+			if number > 1 {
+				t.Error("the call is repeated")
+				return answer(429, "{}")
+			}
+			time.Sleep(11 * time.Second)
+			return answer(202, "{}")
+		}).VerifyCrawl(t.Context(), "id")
+		if err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 func TestWhatAnUnconfirmedChangeHasMadeOutlastsLaterFailures(t *testing.T) {
 	for _, later := range []int{502, 429} {
 		synctest.Test(t, func(t *testing.T) {

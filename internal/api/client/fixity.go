@@ -10,5 +10,7 @@ import (
 
 // VerifyCrawl has a crawl's sealed files checked. That goes on for as long as the crawl shows Fixity.Verifying.
 func (c *Client) VerifyCrawl(ctx context.Context, id string) (api.Crawl, error) {
-	return call[api.Crawl](ctx, c, request{method: http.MethodPost, path: crawlPath(id) + "/verify", extraTime: 10 * time.Second})
+	// A coordinator waits some seconds for the check. A repeat meanwhile would ask for another, whose findings would hide the first's repairs.
+	r := request{method: http.MethodPost, path: crawlPath(id) + "/verify", extraTime: 10 * time.Second}
+	return race[api.Crawl](ctx, c, r, c.responsive(ctx), slowHedgeAfter+r.extraTime)
 }
