@@ -37,6 +37,14 @@ That holds for every file with extents, and for every file of a divided crawl. *
 A root with 50,000 unsealed spans still adopts nothing. Its answers now say so. The parts then stop, have the limit `sealing`, and report neither spans nor mail. They also send no mail while the root's memory has no room for it.
 Each answer used to test every batch of mail against every part. A batch now remembers how many parts it has passed.
 
+## Measured
+64 parts committed 290 spans a second, at 1,160 pages a second, on three cores of a shared machine and a mock store of uneven latency. In one run of 200 s, 110 to 280 MB were unsealed, without a trend. Sealers read 1.08 bytes for each that they wrote, entries and logs included. The download had each of 231,973 pages once.
+The prototype, which had rounds, had sealed half of its bytes after 270 s of such a load. [On separate machines](487-the-mail-of-a-giant.md), sealing kept up with 28,000 pages a second.
+
+## Tests that were replaced
+Two tests asserted how rounds were cut. One now expects half of all runners, and not of the idle ones, since jobs no longer begin together. The other gives its jobs stretches.
+A single failure among several jobs has a test of its own.
+
 ## What failed
 - **The first simulation of the jobs fell behind without end.** A job that reached a runner just as its call timed out was lost, and its stretch was found empty only when its turn came. The runner now takes such a job.
 - **A stretch's length first went by the ratio of bytes to entries at the last mark.** A crawl that began with small records would then have had small files for ever. It now goes by all since the mark before.

@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -120,4 +122,47 @@ func TestLargeRecordsMakeFullFilesAfterSmallOnes(t *testing.T) {
 	if got := c.stretchBytes(policy); got != policy.SealBytes {
 		t.Errorf("its files have %d bytes", got)
 	}
+}
+
+func TestAfterOneFailureNoJobBeginsUntilThePauseIsOverAndOnlyItsStretchIsSealedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		policy := DefaultPolicy()
+		j := newJobs(Config{Policy: policy, Term: &ledger.Term{}, Log: slog.New(slog.DiscardHandler)})
+		// plan offers twelve new runners, and returns the runners that got jobs, by the numbers of their files.
+		plan := func(sealed int64) map[int64]runner {
+			time.Sleep(planInterval)
+			head := &wire.Head{Holder: "w", Divided: true, SealedBytes: sealed * policy.SealBytes, Position: &wire.Position{ArchiveBytes: 4 * policy.SealBytes, Spans: 1000}}
+			var waiters []*waiter
+			for n := range int32(12) {
+				waiters = append(waiters, &waiter{runner: runner{time.Now().String(), n}, job: make(chan *wire.Job, 1)})
+			}
+			j.idle = slices.Clone(waiters)
+			j.review(time.Now(), []ledger.Root{{Crawl: "c", State: crawl.Running, Record: &wire.CrawlRecord{}, Head: head}})
+			started := map[int64]runner{}
+			for _, w := range waiters {
+				if len(w.job) > 0 {
+					started[(<-w.job).From/policy.SealBytes] = w.runner
+				}
+			}
+			return started
+		}
+		want := func(when string, started map[int64]runner, files ...int64) {
+			if got := slices.Sorted(maps.Keys(started)); !slices.Equal(got, files) {
+				t.Fatalf("%s, jobs begin for the files %v, and not %v", when, got, files)
+			}
+		}
+		first := plan(0)
+		want("at first", first, 0, 1, 2, 3)
+		j.endLocked(first[0], "stalled")
+		want("in the pause", plan(0))
+		time.Sleep(firstPause)
+		second := plan(0)
+		want("after the pause", second, 0)
+
+		j.endLocked(first[2], "stalled")
+		time.Sleep(longestPause)
+		want("while no job has succeeded since", plan(0))
+		j.endLocked(second[0], "")
+		want("after a success", plan(1), 2)
+	})
 }
