@@ -23,7 +23,8 @@ import (
 )
 
 // Linux hands out ports from 32,768 by default, and some VM images from 16,384.
-const low, high = 10_000, 16_000
+// Browsers refuse to connect to some ports, of which the highest is 10,080.
+const low, high = 10_081, 16_000
 
 // A Reservation is some ports in a row.
 type Reservation struct {

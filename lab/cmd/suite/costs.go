@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -75,10 +76,26 @@ func summarize(w io.Writer, lane string, results []result) (failed int) {
 		if r.err != nil {
 			failed++
 			fmt.Fprintln(w, "FAILED:", r.id())
+			fmt.Fprint(w, gist(r.output))
 		} else if r.skipped {
 			skipped++
 		}
 	}
 	fmt.Fprintf(w, "All took %.0f s of CPU.\n%s: %d passed, %d failed, %d skipped\n", cpu, lane, len(results)-failed-skipped, failed, skipped)
 	return failed
+}
+
+// firstSign matches the line with which a crash, a race or a breach begins.
+var firstSign = regexp.MustCompile(`(?m)^(panic: |fatal error: |SIG[A-Z]+: |ThreadSanitizer|WARNING: DATA RACE|.* breaches:$)`)
+
+// gist returns the few lines of a failure that tell most. Whoever sees only the end of a log has nothing else.
+func gist(output []byte) (text string) {
+	if at := firstSign.FindIndex(output); at != nil {
+		output = output[at[0]:]
+	}
+	lines := slices.Collect(strings.Lines(string(output)))
+	for _, line := range lines[:min(len(lines), 12)] {
+		text += fmt.Sprintf("    | %.160s\n", strings.TrimSpace(line))
+	}
+	return text
 }

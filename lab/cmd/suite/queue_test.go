@@ -83,3 +83,10 @@ func TestTheSummaryCountsAndNamesFailures(t *testing.T) {
 		t.Errorf("%d failed:\n%s", failed, &printed)
 	}
 }
+
+func TestTheSummaryShowsWhereACrashBegins(t *testing.T) {
+	got := gist([]byte(strings.Repeat("all is well\n", 100) + "panic: oh\n" + strings.Repeat("a frame\n", 100)))
+	if want := "    | panic: oh\n" + strings.Repeat("    | a frame\n", 11); got != want {
+		t.Errorf("it shows %q", got)
+	}
+}
