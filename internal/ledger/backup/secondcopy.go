@@ -60,8 +60,14 @@ func (s objects) makeSecondCopy(ctx context.Context, data []object, backedUp int
 	return kept, picked[0].to, nil
 }
 
-// join stores changes that follow each other as one object.
+// join stores changes that follow each other as one object. A name must have one content, which is all that
+// changed in its range. A later object may begin before the first does, so the range begins with the earliest.
 func (s objects) join(ctx context.Context, changes []object) (object, error) {
+	last := changes[len(changes)-1]
+	joined := object{epoch: last.epoch, kind: kindChanges, from: last.from, to: last.to}
+	for _, o := range changes {
+		joined.from = min(joined.from, o.from)
+	}
 	contents, marks := make([][]*wire.LedgerChange, len(changes)), make([]uint64, len(changes))
 	err := each(ctx, changes, func(ctx context.Context, i int, o object) error {
 		content, err := s.get(ctx, o)
@@ -71,6 +77,9 @@ func (s objects) join(ctx context.Context, changes []object) (object, error) {
 	if err != nil {
 		return object{}, err
 	}
+	if joined.from == last.from { // It has all of them already.
+		return last, nil
+	}
 	entries := map[string]kv.Entry{}
 	for _, change := range slices.Concat(contents...) {
 		e := kv.Entry{Key: change.Key, Value: change.Value}
@@ -79,7 +88,6 @@ func (s objects) join(ctx context.Context, changes []object) (object, error) {
 		}
 		entries[e.Key] = e
 	}
-	joined := object{epoch: changes[0].epoch, kind: kindChanges, from: changes[0].from, to: changes[len(changes)-1].to}
 	return joined, s.put(ctx, joined, body{slices.Collect(maps.Values(entries)), marks[len(marks)-1]})
 }
 
