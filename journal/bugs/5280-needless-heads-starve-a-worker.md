@@ -8,7 +8,9 @@ Status: mended
 
 **Cause.** One byte of a head can be a whole field. The toll counted only small reads, and nothing bounded the heads that are decoded and dropped.
 
-**Fix.** A request pays for each field. Interim heads, trailers and other streams' heads may together be as large as a response's head, and the request fails beyond that.
+**Fix.** A request pays for each byte of a head. All its heads, with interim ones, trailers and other streams', may together be twice as large as a response's head may, and the request fails beyond that.
+
+The first fix counted fields. A second check then sent heads that only set the table's size, and have no field.
 
 **Cost.** None for a site that follows the standard.
 

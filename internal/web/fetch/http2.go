@@ -28,6 +28,8 @@ const (
 	ourWindow = 1 << 30
 	// maxIdleFrames may come in a row that bring nothing of the response.
 	maxIdleFrames = 1000
+	// maxAllHeadsBytes is for a response's head, with the interim heads, trailers and other streams' heads that are dropped.
+	maxAllHeadsBytes = 2 * maxHeadBytes
 	// http2Bytes is about what the buffers and tables of a connection take.
 	http2Bytes = 4 * frameBytes
 )
@@ -45,7 +47,7 @@ type http2Conn struct {
 
 	window, newWindow int // how much may be sent on the connection, and on a new stream
 	unreported        int // bytes received, for which the connection's window has not been widened
-	dropped           int // bytes of the heads that have come since the last request, and that no record has
+	headBytes         int // of all heads since the last request, on the wire or decoded, whichever is more
 	goingAway         bool
 
 	stream http2Stream
@@ -64,6 +66,7 @@ type frameSource struct {
 	in      *bufio.Reader // only to peek, since TLS has a buffer
 	toll    *toll         // of the open request
 	headers int           // about how many frames the present call has begun
+	bytes   int           // that it has read
 }
 
 var errIdleFrames = errors.New("HTTP/2: too many frames without content")
@@ -74,8 +77,11 @@ func (s *frameSource) Read(p []byte) (int, error) {
 	}
 	if s.headers > maxIdleFrames {
 		return 0, errIdleFrames
+	} else if s.bytes > maxAllHeadsBytes { // Only a head can be longer than a frame.
+		return 0, errHugeHeader
 	}
 	n, err := s.in.Read(p)
+	s.bytes += n
 	s.toll.noteRead(n)
 	return n, err
 }
@@ -109,7 +115,7 @@ func (c *http2Conn) Write(request []byte) (int, error) {
 	}
 	head, body, _ := bytes.Cut(request, []byte("\r\n\r\n"))
 	c.stream = http2Stream{id: (c.stream.id + 1) | 1, unsent: body, window: c.newWindow}
-	c.dropped = 0
+	c.headBytes = 0
 	block := headerBlock(string(head))
 	for first := true; len(block) > 0; first = false {
 		piece := block[:min(len(block), frameBytes)]
@@ -193,7 +199,7 @@ func (c *http2Conn) isQuiet() bool {
 }
 
 func (c *http2Conn) readFrame() error {
-	c.source.headers = 0
+	c.source.headers, c.source.bytes = 0, 0
 	frame, err := c.frames.ReadFrame()
 	if err != nil {
 		return err
@@ -204,11 +210,9 @@ func (c *http2Conn) readFrame() error {
 	}
 	switch frame := frame.(type) {
 	case *http2.MetaHeadersFrame:
-		c.source.toll.add(fieldCPU * time.Duration(len(frame.Fields)))
-		if s.ended || s.hasHead || strings.HasPrefix(frame.PseudoValue("status"), "1") {
-			if c.dropped += fieldsBytes(frame); c.dropped > maxHeadBytes {
-				return errHugeHeader
-			}
+		c.source.toll.add(headByteCPU * time.Duration(c.source.bytes))
+		if c.headBytes += max(c.source.bytes, fieldsBytes(frame)); c.headBytes > maxAllHeadsBytes {
+			return errHugeHeader
 		}
 		err := s.takeFields(frame)
 		if s.hasHead && fieldsBytes(frame) > http2Bytes { // The decoder would keep a buffer as large, for which no slot has room.

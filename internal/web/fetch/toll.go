@@ -9,8 +9,8 @@ const (
 	// A read takes about readCPU, and a reply to a frame replyCPU. A read of fairBytes is part of any page's cost, and pays for itself.
 	readCPU, replyCPU = time.Microsecond, 10 * time.Microsecond
 	fairBytes         = 256
-	// One byte of an HTTP/2 head can be a whole field, which takes about fieldCPU.
-	fieldCPU = 100 * time.Nanosecond
+	// One byte of an HTTP/2 head can be a whole field or instruction, which takes about headByteCPU.
+	headByteCPU = 100 * time.Nanosecond
 	// A request pays whenever it owes tollStep.
 	tollStep = 250 * time.Microsecond
 )

@@ -52,16 +52,19 @@ func TestFramesWithoutContentArePaidForAndBounded(t *testing.T) {
 
 func TestHeadsThatNoRecordHasArePaidForAndBounded(t *testing.T) {
 	const status100, status200, acceptCharset = "\x08\x03100", "\x88", "\x8f"
-	fields := strings.Repeat(acceptCharset, 1000)
+	fields, noFields := strings.Repeat(acceptCharset, 1000), strings.Repeat("\x20", 4000) // That only sets the table's size.
 	for name, c := range map[string]struct {
-		first, status string
-		stream        uint32
-	}{"of another stream": {status200, status200, 3}, "interim": {status100, status100, 1}, "trailers": {status200, "", 1}} {
+		first, later string
+		stream       uint32
+	}{
+		"of another stream": {status200, status200 + fields, 3}, "interim": {status100, status100 + fields, 1},
+		"trailers": {status200, fields, 1}, "without fields": {status200, noFields, 3},
+	} {
 		var wire bytes.Buffer
 		frames := http2.NewFramer(&wire, nil)
 		frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: []byte(c.first), EndHeaders: true})
 		for range maxIdleFrames / 2 {
-			frames.WriteHeaders(http2.HeadersFrameParam{StreamID: c.stream, BlockFragment: []byte(c.status + fields), EndHeaders: true})
+			frames.WriteHeaders(http2.HeadersFrameParam{StreamID: c.stream, BlockFragment: []byte(c.later), EndHeaders: true})
 		}
 		var paid time.Duration
 		conn := newHTTP2Conn(script{text: &wire})
