@@ -28,10 +28,19 @@ The report prints each old figure beside the new one.
 
 One more change follows the program's politeness: the ideal crawl of a stretch rests at least a second after a refusal ([470](470-judging-a-server-by-its-times.md)).
 
-**A start with a failing name** leaves out the crawler's pauses between its questions too. Leaving out only the outage would have put 1% of `real-target`'s starts at the mercy of a polite back-off. The row for such a group still says how late it resumed.
+**A start with a failing name** leaves out the name's outage, and not the crawler's own pause after that.
 
 **A halving is due** when two hosts of an address refuse within 10 s, or when 9 of its last 16 answers have taken twice their sites' usual time for 5 s. At most one is due in 30 s.
 It halves all that the crawls could have used, so a cluster that had narrowed the address before gains nothing by that.
+
+**An independent check planted starved crawls that the first form of these judges let pass.** `lab/audit/excuses_test.go` has them, and they fail now:
+- A halving for slowness was due again every 30 s, although none helped. A crawl with 62% counted as 103%.
+- The cluster's own silence for 5 s made a halving due.
+- Two dead sites among 32 made a halving due every 30 s. A crawl with 11% counted as 90.5%.
+- A start left out a pause of 295 s that the crawler had made itself.
+- At a full host, a crawl that never made a request passed.
+
+Two holes remain. The judge takes two refusing hosts in 10 s for a sign, where the gate wants more. And a full host that serves few of its turns is noticed only by the check of shares.
 
 **Two wrong guesses,** both found by `real-machines`:
 - We counted an address's connections only while they were busy. They are also occupied for up to a second of each rest. So the audit took a halved address for twice as wide as it was, and blamed 53 to 62 crawls at crowded addresses in a run, where it now blames 8 to 10.

@@ -98,16 +98,29 @@ func (d *address) readLog(stalls map[string][]web.Stall) {
 
 // findHalvings takes one to be due when two of the hosts refuse within ten seconds, since one site's trouble is its own. One is
 // also due once, when most answers have taken twice their sites' usual time for five seconds. None is due during another's hold.
+// A host that goes on refusing counts again only if most hosts refuse. Slowness counts again only where a halving can help.
 func (d *address) findHalvings() {
-	const latest, slowFor = 16, 5 * time.Second
+	const latest, slowFor, ignoredFor = 16, 5 * time.Second, 10 * time.Minute
 	var (
 		refusal    = answer{end: -never}
 		slow, peak int
 		slowAt     = never // when a halving for slowness falls due
 		wasSlow    bool
 		held       time.Duration
+		ignored    time.Duration // until when slowness is
+		canHelp    = slices.ContainsFunc(d.crawls, func(s *story) bool { return s.site.Cores > 0 })
+		hosts      = map[[2]int]bool{}
+		refusing   = map[[2]int]bool{}
 	)
 	for i, r := range d.answers {
+		host := [2]int{r.site, r.host}
+		if hosts[host] = true; !r.refused {
+			delete(refusing, host)
+		} else if refusing[host] {
+			r.refused = 2*len(refusing) > len(hosts)
+		} else {
+			refusing[host] = true
+		}
 		if r.slow {
 			slow++
 		}
@@ -121,7 +134,11 @@ func (d *address) findHalvings() {
 			slowAt = r.end + slowFor
 		}
 		refuses := r.refused && r.end < refusal.end+aftermath && (r.site != refusal.site || r.host != refusal.host)
-		if peak = max(peak, r.open); r.end >= held && (refuses || r.end >= slowAt) {
+		staysSlow := r.slow && r.end >= max(slowAt, ignored) // The cluster's own silence shows nothing.
+		if peak = max(peak, r.open); r.end >= held && (refuses || staysSlow) {
+			if !refuses && !canHelp {
+				ignored = r.end + ignoredFor
+			}
 			d.halvings, held, slowAt = append(d.halvings, halving{r.end, peak}), r.end+holdAfterTrouble, never
 		}
 		if wasSlow = isSlow; r.refused {

@@ -163,6 +163,12 @@ func (s *story) lookup() time.Duration {
 	if !asked || len(s.requests) == 0 {
 		return 0
 	}
+	for _, o := range slices.Backward(s.outages) {
+		if o.from < l.Given && l.Asked < o.until { // The rest is the crawler's own pause.
+			l.Given = min(l.Given, o.until+time.Duration(s.site.NameMS)*time.Millisecond)
+			break
+		}
+	}
 	return max(0, min(l.Given, s.requests[0].Start)-max(l.Asked, s.Submit.Sent))
 }
 

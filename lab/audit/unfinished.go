@@ -33,7 +33,7 @@ func (a *auditor) checkUnfinished(r *Report) {
 			if !s.unfinished() {
 				continue
 			}
-			if r.Unfinished.Crawls++; busy > fullAbove {
+			if r.Unfinished.Crawls++; busy > fullAbove && (len(s.requests) > 0 || s.dues.turns.due > 0) {
 				r.Unfinished.AtFullHosts++
 				s.checkTurns(crawls)
 			} else {
