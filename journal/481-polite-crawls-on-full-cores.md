@@ -8,6 +8,7 @@ On cores that polite crawls had filled, [light ones stood still](bugs/4513-light
 ## The design
 - **All crawls share the offer by weight.** Crawls of one connection are spared only with 3% of it. Each crawl may make a request every 10 s, if its weight would cover that without a shortage.
 - **A worker says how many of its small crawls are behind,** which means that a response has waited 250 ms for its turn. The offer falls while over a tenth are. Giants and the worst tenant do not count, since they can fill any core.
+- **A light tenant is spared.** That is one whose crawls, at their full shares, would take under a quarter of the heaviest tenant's CPU.
 - **A crawl that is behind waits for its last response** before its next request, so the backlog cannot fill the memory.
 - **Cores are short only after 4 s without idle time.** A worker that is starved alone, as under a quota, is found as before.
 - **Workers that use under a tenth of their cores bear a wait of 50 ms, and spare their small crawls wholly.** Other programs cause that shortage.
@@ -46,7 +47,13 @@ The first three rows had different neighbours, so they show no gain. In the seco
 With CPU to spare, we paused all workers twice in a row for 0.3 to 0.9 s, which was a fifth of the time. At ecf4331f the giants' limit was `cpu` in 26% of the polls, and now in none.
 The slots in use were the same, 473 and 474, so that pattern had cost none.
 
+## What stays
+- Beside 14 spinning programs on a crowded machine, 32 of 62 crawls still missed their shares, against 38 at ecf4331f, and the second slowest start took 2.7 s against 1.6 s. Each is one run, with different neighbours.
+- In one run of `fairness`, the worst share in five minutes was 96.3%. Twelve crawls missed their bar for 30 s, in the half minute in which builds ran on the same cores. By the leader's account they had their slots, so we take it that those waited for the CPU.
+
 ## Wrong guesses
+- **That a tenant is alone if no other has small crawls.** An independent check put 300 small crawls of large pages beside another tenant's two wide crawls of tiny pages. The offer fell for both, and the second kept 3% of its speed at worst. It now keeps over 90%.
+- **That a tenant is light if it uses little CPU now.** Giants that had been cut then seemed light, got their full shares, and were cut again. They had 15 times their part.
 - **That workers which use under a tenth of their cores would gain nothing by using less.** So we first withheld nothing there. But beside 14 spinning programs the kernel gave eight workers 6% of the core in all, and two giants choked them.
   The waits were 0.4 s, the median start took 3.7 and 3.8 s, and polite crawls stopped for 30 s. At ecf4331f those were 0.2 s and 2 s.
 - **That the sparing of small crawls was the whole cause.** Without it the crawls still stopped in waves. The wait for the CPU stayed at 27 ms, which is one round of the kernel among eight processes, however far behind the workers were.

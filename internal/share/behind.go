@@ -11,10 +11,10 @@ func (s *Slicer) Behind() float64 {
 	var all, worst count
 	tenants := map[string]count{}
 	for _, f := range s.flows {
-		if f.demand > steadySlots {
+		c := tenants[f.Tenant]
+		if tenants[f.Tenant] = c; f.demand > steadySlots {
 			continue
 		}
-		c := tenants[f.Tenant]
 		c.small, all.small = c.small+1, all.small+1
 		if f.IsBehind != nil && f.IsBehind() {
 			c.behind, all.behind = c.behind+1, all.behind+1

@@ -45,12 +45,6 @@ const (
 
 	// mostWithheld leaves every crawl something.
 	mostWithheld = 1 - 1.0/128
-
-	// However little is offered, a crawl may make a request every longestGap seconds.
-	longestGap = 10.0
-
-	// Crawls of one connection may together have sparedPart of the offer beyond their shares.
-	sparedPart = 0.03
 )
 
 // offerSlots decides how many slots each worker offers.
@@ -154,37 +148,6 @@ func (p *Planner) weighCosts() {
 
 func (a *account) isShortOfCPU() bool { return a.holder != nil && a.holder.offered != nil }
 
-// spareSmall raises the shares that a shortage has cut most, and the offers with them. A crawl of one connection is spared
-// as far as the others can bear that, since it would cost more CPU by lasting longer. And no crawl is left to stand still.
-// The weights bound both: no crawl gets more than it would be owed if nothing were withheld.
-func (p *Planner) spareSmall() {
-	if p.withheld == 0 {
-		return
-	}
-	upTo := func(a *account, slots float64) float64 {
-		return max(0, min(slots, a.want, a.worth/(1-p.withheld))-a.share)
-	}
-	var short []*account
-	budget, needed := 0.0, negligible
-	for _, a := range p.accounts {
-		if a.isShortOfCPU() {
-			short, budget = append(short, a), budget+sparedPart*a.share
-			if a.want <= 1 {
-				needed += upTo(a, 1)
-			}
-		}
-	}
-	for _, a := range short {
-		raise := upTo(a, a.latency()/longestGap)
-		if a.want <= 1 && a.holder.crowded {
-			raise = upTo(a, 1)
-		} else if a.want <= 1 {
-			raise = max(raise, upTo(a, 1)*min(1, budget/needed))
-		}
-		a.share, *a.holder.offered = a.share+raise, *a.holder.offered+raise
-	}
-}
-
 // cost is the CPU that one of the crawl's responses takes, or 0 if that is not known yet.
 func (a *account) cost() float64 {
 	if a.requests < costRequests/2 {
@@ -252,7 +215,7 @@ func withhold(workers []*worker, p pressure, step float64) {
 	}
 	for _, w := range workers {
 		w.withheld, w.offer, w.offered = withheld, (1-withheld)*w.slots(), together
-		w.crowded = p.isCrowded()
+		w.crowded, w.wary = p.isCrowded(), p.wary
 	}
 }
 

@@ -231,6 +231,35 @@ func TestWorkersOfferLessWhileTheirSmallCrawlsAreBehind(t *testing.T) {
 	}
 }
 
+func TestATenantOfCheapCrawlsIsSparedWhileOthersSmallCrawlsAreBehind(t *testing.T) {
+	p := NewPlanner()
+	m := newMachine(p, "a", 2, nil)
+	for i, d := range m.holdPolite(300) {
+		d.Owner = &wire.Owner{Tenant: fmt.Sprint("costly", i%3), TotalWeight: 10}
+	}
+	fast, polite := wants("fast", 1, 10), wants("cheap", 1, 0.3)
+	for _, d := range []*wire.Demand{fast, polite} {
+		d.Owner = &wire.Owner{Tenant: "cheap", TotalWeight: 10}
+		m.hold(0, d)
+	}
+	for now := 0.0; now < 90; now += reportInterval {
+		for _, usage := range m.reports {
+			usage.Flows, usage.Behind = nil, 1
+			for _, g := range p.Grants(usage.Lease).GetGrants() {
+				cost := 0.1
+				if g.Tenant == "cheap" {
+					cost = 0.002
+				}
+				usage.Flows = append(usage.Flows, &wire.FlowUsage{Crawl: g.Crawl, Busy: g.Slots, Earned: g.Slots, Cpu: g.Slots * cost})
+			}
+		}
+		round(p, now, m.reports...)
+	}
+	if fast, polite := booked(p, "fast"), booked(p, "cheap"); p.withheld < 0.5 || fast < 9.5 || polite < 0.285 {
+		t.Errorf("with %.2f withheld, its crawls have %.1f of 10 slots and %.2f of 0.3", p.withheld, fast, polite)
+	}
+}
+
 func TestOnlyManySmallCrawlsOfSeveralTenantsShowThatAWorkerIsBehind(t *testing.T) {
 	type group struct {
 		tenant        string
@@ -244,6 +273,7 @@ func TestOnlyManySmallCrawlsOfSeveralTenantsShowThatAWorkerIsBehind(t *testing.T
 		"the only tenant":       {[]group{{"a", 20, 10, 0.3}}, 0.5},
 		"every tenant":          {[]group{{"a", 20, 15, 0.3}, {"b", 10, 5, 1}, {"c", 10, 0, 1}}, 0.25},
 		"one tenant's are dear": {[]group{{"a", 100, 100, 0.3}, {"b", 2, 0, 0.3}}, 0},
+		"beside a giant":        {[]group{{"a", 100, 100, 0.3}, {"b", 1, 0, 50}}, 0},
 		"giants":                {[]group{{"a", 10, 10, 50}, {"b", 10, 10, 50}}, 0},
 		"a few":                 {[]group{{"a", 3, 3, 1}}, 0},
 	} {
