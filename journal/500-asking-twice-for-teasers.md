@@ -30,6 +30,8 @@ A sound site of 15 pages gets three more `GET`s and no `HEAD`, so its crawl take
 ## A wrong guess
 A visit's pages are all lent at once. So at first only the samples were mended: the other pages had left before the comparison ended. A visit now ends with a sample, and waits until its holder has the result.
 
+An independent check found that a suspension between the two requests threw the first answer away ([5420](bugs/5420-a-suspension-spends-a-link.md)).
+
 ## What is left
 A site whose few teasers are never sampled looks like a sound one, unless every page is asked for twice. That would double the time of every crawl at a site with sessions. A random page, whose second answer happens to be long, gives a false warning.
 

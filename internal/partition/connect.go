@@ -94,7 +94,7 @@ func (p *Partition) connect() {
 		common: &p.common, durables: durables,
 		changes: &p.commitLog.changes, limits: &p.budget.limits, loans: p.lender.loans, local: p.lender.local,
 		queue: &p.hosts.queue, redirects: &p.chains.redirects,
-		budget: &p.budget, carryover: &p.carryover, chains: &p.chains, lender: &p.lender,
+		budget: &p.budget, carryover: &p.carryover, chains: &p.chains, lender: &p.lender, results: &p.results,
 	}
 }
 

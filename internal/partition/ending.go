@@ -59,6 +59,9 @@ func (p *departure) checkEnding(now time.Time) (stopped bool) {
 	p.carryover.reviewWatchBacklog(now)
 	p.chains.reviewRedirects(now)
 	p.reviewHandOver(now)
+	if len(p.queue.comparing) > 0 && (!p.run || p.handOver.leaving) {
+		p.results.saveNewcomers(now)
+	}
 	ending, _ := p.ending()
 	unsieved := p.hurrySieve(ending)
 	if ending == wire.Ending_KEEP {

@@ -42,4 +42,7 @@ type departureNeeds struct {
 	lender interface {
 		recallAll()
 	}
+	results interface {
+		saveNewcomers(now time.Time)
+	}
 }

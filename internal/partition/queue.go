@@ -38,7 +38,8 @@ type queue struct {
 	lent     int                   // tasks on loans
 	fetching int                   // visits at hosts that were well
 
-	newcomersBytes int // of the answers that tasks hold: see teasers.go
+	comparing      []*task // those that hold a newcomer's answer: see teasers.go
+	newcomersBytes int     // of those answers
 
 	census
 	expiring     map[string]bool // in a divided crawl, hosts from which URLs have lately been taken that expire

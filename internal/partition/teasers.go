@@ -4,7 +4,7 @@ package partition
 // would get more. So at a site that gives out ids, a few pages are asked for twice. The newcomer's answer is held, neither saved
 // nor committed, while a known visitor asks. It stands unless that visitor gets twice the prose. So a link that works once is not lost.
 //
-// None of this is in the log. A new holder chooses its pages anew. Journal 500 has the reasons.
+// None of this is in the log. A new holder chooses its pages anew, and an orderly leave saves what is held. Journal 500 has the reasons.
 
 import (
 	"math"
@@ -195,7 +195,7 @@ func (p *jars) needsSecondVisitor(now time.Time, t *task, result *wire.Result) b
 func (p *jars) askAsKnownVisitor(t *task, result *wire.Result) {
 	e, own := t.item.Entry, ""
 	t.newcomers = &newcomersAnswer{result: result, details: e.Details, bytes: proto.Size(result)}
-	p.queue.newcomersBytes += t.newcomers.bytes
+	p.queue.comparing, p.queue.newcomersBytes = append(p.queue.comparing, t), p.queue.newcomersBytes+t.newcomers.bytes
 	if t.comparison == asSample && p.mayUseSeedsSession(t) {
 		own = cookies.List(nil).AsOwn()
 	}
@@ -215,6 +215,36 @@ func (p *jars) mayUseSeedsSession(t *task) bool {
 func (q *queue) releaseNewcomers(t *task) {
 	if t.newcomers != nil {
 		q.newcomersBytes -= t.newcomers.bytes
-		t.newcomers = nil
+		q.comparing, t.newcomers = slices.DeleteFunc(q.comparing, func(other *task) bool { return other == t }), nil
 	}
+}
+
+// saveNewcomers lets the held answers stand when the partition is about to leave its holder. The next holder would
+// ask anew, and so lose the answer of a link that works once. A task that is on loan gets its own result.
+func (p *results) saveNewcomers(now time.Time) {
+	for _, t := range slices.Clone(p.queue.comparing) {
+		left, limited := p.allowance.pagesGranted(p.counts.Saved)
+		if limited && p.redirects.pages().leave(left) <= p.lender.pagesOnLoan() {
+			return
+		} else if !t.host.takeOut(t) {
+			continue
+		}
+		if t.comparison == asSuspect {
+			p.tally.warn(crawl.WarnCookiesForgotten, 1, t.item.URL)
+		}
+		p.applyResult(now, t, &wire.Result{Outcome: wire.Outcome_ASK_AGAIN, GainsNothing: true})
+	}
+}
+
+// takeOut reports false unless the task was among the host's pages in hand.
+func (h *host) takeOut(t *task) bool {
+	if h.spare == t {
+		h.spare = nil
+		return true
+	}
+	i := slices.Index(h.pages, t)
+	if i >= 0 {
+		h.pages = slices.Delete(h.pages, i, i+1)
+	}
+	return i >= 0
 }

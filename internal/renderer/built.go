@@ -41,7 +41,7 @@ func (j *task) noteBuilt(ctx context.Context, name string, document record, resu
 		text.Title, text.Lines, text.Sources = hide(shown.Title), hide(lines), string(j.sourcesOf(ctx, watched.opened(), slices.Concat(result.Needed, result.Styles), session))
 	}
 	if hasEnded || text.Lines != "" {
-		text.Lacked = string(j.lackedURLs(session))
+		text.Lacked = string(j.lackedNames(session))
 	}
 	if text.NoLines = hasEnded && text.Lines+text.Lacked == ""; text.Lines != "" || text.Links != "" || hasEnded {
 		text.Page, j.Built = c.Offset, text
@@ -49,13 +49,12 @@ func (j *task) noteBuilt(ctx context.Context, name string, document record, resu
 	return nil
 }
 
-// lackedURLs leaves their queries out, which often differ at each load.
-func (j *task) lackedURLs(session *signin.Session) built.Sources {
-	var urls []string
+func (j *task) lackedNames(session *signin.Session) built.Sources {
+	var names []string
 	for _, name := range j.lacked {
-		urls = append(urls, session.Hide(name[:strings.IndexAny(name+" ", " ?")]))
+		names = append(names, session.Hide(name))
 	}
-	return built.SourcesOf(urls)
+	return built.SourcesOf(names)
 }
 
 // seedsLinks returns the links in the reply for a seed. A watch that searches this crawl can run the scripts

@@ -52,7 +52,7 @@ func (c *comparer) lacksNoMore(ctx context.Context, s, other *Side) (bool, error
 		return false, err
 	}
 	others, err := texts.Of(other.Place(other.Crawl))
-	return own.Lacked.AreAmong(others.Lacked), err
+	return own.LacksNoMoreThan(others), err
 }
 
 func (c *comparer) hasNoScripts(ctx context.Context, s *Side) (hasNone bool, _ error) {

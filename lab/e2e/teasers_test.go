@@ -163,3 +163,21 @@ func TestASoundSiteWithSessionsGetsFewSecondRequestsAndNoHeadOrWarning(t *testin
 		}
 	}
 }
+
+func TestASuspensionBetweenASamplesTwoRequestsKeepsTheFirstAnswer(t *testing.T) {
+	long(t)
+	t.Parallel()
+	s := shell{t, program(t), newInternet(t), t.TempDir()}
+	const ticket = "/ticket/a"
+	site := givingIDs(ticket, func(_ http.ResponseWriter, url, text string, _ []string) string { return text })
+	j := s.up("--workers", "1").submit(s.web.site("a.test", site), `"politeness": {"delay_ms": 5000, "robots": "ignore"}`)
+	eventually(t, "the ticket has been served", func() bool {
+		hits := s.web.requests("a.test", ticket)
+		return len(hits) > 0 && !hits[0].end.IsZero()
+	})
+	j.do("suspend")
+	eventually(t, "its holder lets go", func() bool { return j.get("/partitions").at("partitions.0.worker") == nil })
+	if _, saved := j.archive(); saved["http://a.test"+ticket].block == "" {
+		t.Errorf("it has thrown the answer away")
+	}
+}

@@ -26,7 +26,7 @@ type Text struct {
 	Links        string // that a seed's scripts have written, one to a line
 	// NoLines says that the scripts have run to their end, and have added no line. Without it, no lines may as well mean that they were not run.
 	NoLines bool
-	// Lacked has the URLs, without their queries, that the scripts have gone without, if they have run to their end all the same.
+	// Lacked has the names, as in an index, of the requests that the scripts have gone without, if they have run to their end all the same.
 	Lacked Sources
 }
 

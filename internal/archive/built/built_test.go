@@ -61,3 +61,15 @@ func FuzzATextIsReadBackAndForgesNoField(f *testing.F) {
 		}
 	})
 }
+
+func TestARunLacksNoMoreThanAnotherUnlessThatHadWhatItLacks(t *testing.T) {
+	other := Text{Lacked: "/ajax?count\n/c.js?r=1\n/graph POST 1", Sources: "/ajax?alert\n/ajax?count\n/c.js?r=1\n/graph"}
+	for lacked, want := range map[Sources]bool{
+		"/ajax?count": true, "/c.js?r=2": true, "/graph POST 1": true,
+		"/ajax?alert\n/ajax?count": false, "/graph POST 2": false, "/other.js": false, AnySource: false,
+	} {
+		if got := (Text{Lacked: lacked}).LacksNoMoreThan(other); got != want {
+			t.Errorf("%q: got %t", lacked, got)
+		}
+	}
+}

@@ -39,7 +39,24 @@ func (s Sources) With(more Sources) Sources {
 	return SourcesOf(slices.AppendSeq(slices.Collect(s.Lines()), more.Lines()))
 }
 
-// AreAmong is false if either list is AnySource, since that does not say which URLs it has.
-func (s Sources) AreAmong(others Sources) bool {
-	return others != AnySource && others.With(s) == others
+// LacksNoMoreThan reports whether a run has gone without nothing that another had. A query may differ at each
+// load, so two requests count as one if they have one path, unless the other run has also got something there.
+func (t Text) LacksNoMoreThan(other Text) bool {
+	if t.Lacked == AnySource || other.Lacked == AnySource || other.Sources == AnySource {
+		return t.Lacked == ""
+	}
+	pathOf := func(name string) string { return name[:strings.IndexAny(name+" ", " ?")] }
+	wasLacked, pathWasLacked := map[string]bool{}, map[string]bool{}
+	for name := range other.Lacked.Lines() {
+		wasLacked[name], pathWasLacked[pathOf(name)] = true, true
+	}
+	for url := range other.Sources.Lines() {
+		pathWasLacked[pathOf(url)] = pathWasLacked[pathOf(url)] && wasLacked[url] // A refusal is a source too.
+	}
+	for name := range t.Lacked.Lines() {
+		if !wasLacked[name] && !pathWasLacked[pathOf(name)] {
+			return false
+		}
+	}
+	return true
 }
