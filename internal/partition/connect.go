@@ -45,7 +45,7 @@ func (p *Partition) connect() {
 	}
 	p.jars.jarsNeeds = jarsNeeds{
 		common: &p.common,
-		queue:  &p.hosts.queue, redirects: &p.chains.redirects, renders: p.intake.renders,
+		queue:  &p.hosts.queue, redirects: &p.chains.redirects,
 		tally: &p.tally, triage: &p.triage,
 	}
 	p.results.resultsNeeds = resultsNeeds{

@@ -2,7 +2,6 @@ package partition
 
 import (
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/partition/rendering"
 	"github.com/harborlight/fairshare/internal/web/cookies"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -22,9 +21,8 @@ type jars struct {
 // jarsNeeds is all that jars may use of the rest of the partition.
 type jarsNeeds struct {
 	*common
-	queue     *queue           // owned by hosts
-	redirects *redirects       // owned by chains
-	renders   *rendering.Queue // owned by intake
+	queue     *queue     // owned by hosts
+	redirects *redirects // owned by chains
 
 	tally interface {
 		warn(code crawl.WarningCode, n int64, exampleURL string) *wire.Warning

@@ -2,7 +2,7 @@ package partition
 
 // A site may show a newcomer only a teaser, or a notice, with the status 200. Nothing in that answer shows that a known visitor
 // would get more. So at a site that gives out ids, a few pages are asked for twice. The newcomer's answer is held, neither saved
-// nor committed, while a known visitor asks. It stands unless that visitor gets twice the prose. So a link that works once is not lost.
+// nor committed, while a known visitor asks. It stands unless that visitor gets the same text, and twice as much. So a link that works once is not lost.
 //
 // None of this is in the log. A new holder chooses its pages anew, and an orderly leave saves what is held. Journal 500 has the reasons.
 
@@ -16,9 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/crawl/urlwords"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
-	"github.com/harborlight/fairshare/internal/web/cookies"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -62,7 +60,6 @@ type sampledHost struct {
 	shortest       int64 // the bytes of a page's content; zero until there is one
 	leastProse     int64 // among the pages in which that was counted
 	suspects       int   // how many more pages are compared, unless another shows a teaser
-	hasWall        bool  // It has shown a notice that asks for consent.
 }
 
 type pageKind struct {
@@ -126,7 +123,8 @@ func (p *jars) isNewcomer(now time.Time, t *task) bool {
 // briefComparison tells a task that is being lent which answers the holder wants to see before they are saved.
 func (p *jars) briefComparison(now time.Time, t *task, lent *wire.Task) {
 	if t.newcomers != nil {
-		lent.ProseToBeat = 2*t.newcomers.result.Held.Prose + greetingLetters
+		held := t.newcomers.result.Held
+		lent.ProseToBeat, lent.Lead = 2*held.Prose+greetingLetters, held.Lead
 		return
 	} else if len(lent.Cookies) == 0 || !p.isNewcomer(now, t) {
 		return
@@ -144,21 +142,20 @@ func (p *jars) briefComparison(now time.Time, t *task, lent *wire.Task) {
 
 // compareVisitors takes any result, and returns the one to go on with. That is nil if the task has been queued again.
 func (p *jars) compareVisitors(now time.Time, t *task, result *wire.Result) *wire.Result {
-	if result.AsksConsent {
-		p.sampledHost(t.host.name).hasWall = true
-	}
 	if first := t.newcomers; first != nil {
 		switch h := p.sampledHost(t.host.name); {
 		case result.Outcome == wire.Outcome_ASK_AGAIN && !result.GainsNothing,
 			result.Outcome == wire.Outcome_UNSENT, result.Outcome == wire.Outcome_UNRECORDED:
 			return result
 		case result.Outcome == wire.Outcome_CAPTURED:
-			// The pages before this one may be teasers. Without ids of its own, warnOfLackedSession warns of it anyway.
-			if h.suspects == 0 && len(cookies.Own(t.item.Details.Get(crawl.OwnIDs))) > 0 {
+			if h.suspects == 0 { // The pages before this one may be teasers.
 				p.tally.warn(crawl.WarnCookiesForgotten, 1, t.item.URL)
 			}
 			h.suspects = maxFutile
 		default:
+			if result.ShowsOther { // Either may be the page, and the other a notice.
+				p.tally.warn(crawl.WarnCookiesForgotten, 1, t.item.URL)
+			}
 			t.item.Details, result = first.details, first.result
 			h.suspects = max(h.suspects-1, 0)
 		}
@@ -190,26 +187,13 @@ func (p *jars) needsSecondVisitor(now time.Time, t *task, result *wire.Result) b
 	return false
 }
 
-// askAsKnownVisitor has a visitor walk to the page (visitors.go). A sample goes in the seed's session instead, which
-// takes one request, if that is safe.
+// askAsKnownVisitor has a visitor walk to the page (visitors.go). The seed's session would save the walk, but
+// each sample would change that session for the next, and for the pages that need it.
 func (p *jars) askAsKnownVisitor(t *task, result *wire.Result) {
-	e, own := t.item.Entry, ""
-	t.newcomers = &newcomersAnswer{result: result, details: e.Details, bytes: proto.Size(result)}
+	t.newcomers = &newcomersAnswer{result: result, details: t.item.Details, bytes: proto.Size(result)}
 	p.queue.comparing, p.queue.newcomersBytes = append(p.queue.comparing, t), p.queue.newcomersBytes+t.newcomers.bytes
-	if t.comparison == asSample && p.mayUseSeedsSession(t) {
-		own = cookies.List(nil).AsOwn()
-	}
-	t.item.Details = e.Details.With(crawl.InnerCookies, innerCookiesSent).With(crawl.OwnIDs, own)
+	t.item.Details = t.item.Details.With(crawl.InnerCookies, innerCookiesSent).With(crawl.OwnIDs, "")
 	p.queue.putBack(t)
-}
-
-// mayUseSeedsSession is false if the URL may put a choice there, if its redirects have begun another session,
-// if the seed's scripts may still need the session as it is, or if it may hold a consent.
-func (p *jars) mayUseSeedsSession(t *task) bool {
-	e := t.item.Entry
-	mayChoose := strings.Contains(e.URL, "?") || urlwords.IsSwitch(e.URL, e.Via)
-	mayHoldConsent := p.sampledHost(t.host.name).hasWall || len(p.cookies.For(cookies.Consenting, t.host.name)) > 0
-	return !mayChoose && !mayHoldConsent && len(chainOf(e).Cookies) == 0 && p.renders.Len() == 0
 }
 
 func (q *queue) releaseNewcomers(t *task) {

@@ -26,11 +26,5 @@ func (j *task) tokensIDs(ctx context.Context, call browser.Miss) string {
 	if len(ids) == 0 {
 		return ""
 	}
-	// A POST is not sent twice, so it gets them at once, but only if it calls the word a token. Any other may be a key that all visitors get.
-	if call.Details.Get(crawl.Method) == "" {
-		return crawl.IDsHeld + ids.String()
-	} else if cookies.NamesFormToken(call.Details.WithValues(func(_, _ string) string { return "" }).Get(crawl.ScriptHeaders) + call.Details.Get(crawl.Body)) {
-		return crawl.IDsSent + ids.String()
-	}
-	return ""
+	return crawl.IDsHeld + ids.String()
 }

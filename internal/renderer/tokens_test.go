@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // Each page gets a session, and asks one address for that session's token. A key is the same for all visitors.
@@ -52,10 +54,17 @@ func TestACallThatSendsAnotherPagesTokenGoesInThatPagesSession(t *testing.T) {
 				}
 			})
 			done := web.Finished(t, localtest.Hasty("http://a.test/"))
+			var breach error
 			for page := range pages {
-				if _, isServed := served.Load(fmt.Sprint(page)); !isServed || len(done.Warnings) > 0 {
-					t.Errorf("page %d has its data: %t. The crawl warns %+v", page, isServed, done.Warnings)
+				if _, isServed := served.Load(fmt.Sprint(page)); !isServed {
+					breach = fmt.Errorf("page %d lacks its data", page)
 				}
+			}
+			switch isShared := name != "a plain key"; {
+			case name == "a POST" && len(done.Warnings) > 0:
+				knownbug.Shows(t, "4410", breach)
+			case breach != nil || len(done.Warnings) > 1 || warns(done, crawl.WarnCookiesForgotten) != isShared:
+				t.Errorf("%v. The crawl warns %+v", breach, done.Warnings)
 			}
 		})
 	}

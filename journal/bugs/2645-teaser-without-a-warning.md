@@ -1,7 +1,7 @@
 # 2645. A teaser or a lone notice is saved without a warning
 
 Status: partly mended
-Still wrong: A teaser is saved in silence if no sample is one, if it has over half of its page's prose, or if scripts show the difference. A lone notice is missed if an earlier page had under twice its prose.
+Still wrong: A teaser is saved in silence if no sample is one, if it has over half of its page's prose, if scripts show the difference, or if the site takes no `HEAD` for a visit. A lone notice is missed if an earlier page had under twice its prose.
 
 **Found by** an independent check.
 
@@ -11,6 +11,6 @@ Still wrong: A teaser is saved in silence if no sample is one, if it has over ha
 
 **Fix.** A few pages are asked for twice before either answer is committed: see [500](../500-asking-twice-for-teasers.md). An earlier check by `HEAD` was taken out: see [292](../292-teasers-are-not-measured.md).
 
-**Cost.** At a sound site with sessions, up to two pages and an eighth of the rest are asked for again. In large crawls it is far fewer.
+**Cost.** At a sound site with sessions, up to two pages and an eighth of the rest are asked for again, each after one or two `HEAD`s. In large crawls it is far fewer.
 
-**Test.** `TestATeaserOrALoneNoticeWarnsAndTheAdviceGetsThePage`, `TestThePagesAfterATeaserAreWholeAndKeepTheirLanguage` and `TestASoundSiteWithSessionsGetsFewSecondRequestsAndNoHeadOrWarning` in `lab/e2e`. `lab/bugs/scripts/capture/2645-a_rare_teaser.py` is expected to fail.
+**Test.** `TestATeaserOrALoneNoticeWarnsAndTheAdviceGetsThePage`, `TestThePagesAfterATeaserAreWholeAndKeepTheirLanguage` and `TestASoundSiteWithSessionsGetsFewSecondRequestsAndNoWarning` in `lab/e2e`. `lab/bugs/scripts/capture/2645-a_rare_teaser.py` is expected to fail.

@@ -96,7 +96,7 @@ func TestATeaserOrALoneNoticeWarnsAndTheAdviceGetsThePage(t *testing.T) {
 		seed := s.web.site(host, givingIDs(c.pages, c.show))
 		j, lacking := lackingText(u, seed, host, c.pages)
 		j.warns(map[string]string{"cookies_forgotten": "1 http://" + host + c.sample})
-		same(t, host+" lacks", strings.Join(lacking, " "), "")
+		same(t, host+" lacks", strings.Join(lacking, " "), map[string]string{"notice.test": c.sample}[host]) // A notice is no part of its page.
 		j, lacking = lackingText(u, seed, host, c.pages, `"cookies": "all"`)
 		j.warns(nil)
 		same(t, host+" lacks with all cookies", len(lacking), 0)
@@ -123,7 +123,7 @@ func TestThePagesAfterATeaserAreWholeAndKeepTheirLanguage(t *testing.T) {
 	same(t, "pages without their text", strings.Join(lacking, " "), "")
 }
 
-func TestASoundSiteWithSessionsGetsFewSecondRequestsAndNoHeadOrWarning(t *testing.T) {
+func TestASoundSiteWithSessionsGetsFewSecondRequestsAndNoWarning(t *testing.T) {
 	long(t)
 	t.Parallel()
 	s := shell{t, program(t), newInternet(t), t.TempDir()}
@@ -147,6 +147,12 @@ func TestASoundSiteWithSessionsGetsFewSecondRequestsAndNoHeadOrWarning(t *testin
 			}
 			return text
 		},
+		"busy.test": func(w http.ResponseWriter, _, text string, seen []string) string {
+			if len(seen) > 0 {
+				w.WriteHeader(http.StatusTooManyRequests)
+			}
+			return text
+		},
 		"drops.test": func(_ http.ResponseWriter, _, text string, seen []string) string {
 			if len(seen) > 0 {
 				panic(http.ErrAbortHandler)
@@ -158,7 +164,7 @@ func TestASoundSiteWithSessionsGetsFewSecondRequestsAndNoHeadOrWarning(t *testin
 		j.warns(nil)
 		hits := s.web.requests(host, "")
 		const robotsAndPages, samples = 16, 3
-		if len(lacking) > 0 || len(hits) > robotsAndPages+samples || slices.ContainsFunc(hits, func(h hit) bool { return h.head }) {
+		if len(lacking) > 0 || len(hits) > robotsAndPages+2*samples {
 			t.Errorf("%s lacks %v after %d requests", host, lacking, len(hits))
 		}
 	}
@@ -180,4 +186,19 @@ func TestASuspensionBetweenASamplesTwoRequestsKeepsTheFirstAnswer(t *testing.T) 
 	if _, saved := j.archive(); saved["http://a.test"+ticket].block == "" {
 		t.Errorf("it has thrown the answer away")
 	}
+}
+
+func TestALongerNoticeForAKnownVisitorReplacesNoPage(t *testing.T) {
+	long(t)
+	t.Parallel()
+	s := shell{t, program(t), newInternet(t), t.TempDir()}
+	pages := numbered("/p/%d", 12)
+	seed := s.web.site("a.test", givingIDs(pages, func(_ http.ResponseWriter, _, text string, seen []string) string {
+		if len(seen) > 0 {
+			return strings.Repeat("You have read your free article. ", 100)
+		}
+		return text
+	}))
+	_, lacking := lackingText(s.up("--workers", "1"), seed, "a.test", pages)
+	same(t, "pages without their text", strings.Join(lacking, " "), "")
 }

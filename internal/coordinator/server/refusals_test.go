@@ -103,12 +103,12 @@ func TestWhatASiteKeepsFromNewcomersIsSaved(t *testing.T) {
 
 func TestAMissingPageDoesNotGetTheSeedsIDAtASiteThatServesNewcomers(t *testing.T) {
 	t.Parallel()
-	var visitors, shared, samples atomic.Int64
+	var visitors, shared atomic.Int64
 	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "text/html")
 		if sent, err := r.Cookie("visit"); err != nil {
 			http.SetCookie(w, &http.Cookie{Name: "visit", Value: fmt.Sprint(r.Method, len(r.URL.Path), "x4711f00d", visitors.Add(1)), Path: "/"})
-		} else if strings.HasPrefix(sent.Value, "GET1x") && (r.URL.Path != "/inner" || samples.Add(1) > 1) { // That page is the sample for teasers.
+		} else if strings.HasPrefix(sent.Value, "GET1x") {
 			shared.Add(1)
 		}
 		switch r.URL.Path {

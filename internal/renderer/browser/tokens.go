@@ -21,13 +21,13 @@ var longWord = regexp.MustCompile(`[\w-]{8,}`)
 
 // tokenSource returns the name of the latest answer from the same host that has a word which a call sends, or "". It needs r.mu.
 func (r *requests) tokenSource(call *resource) string {
-	if !call.forScripts {
+	if !call.forScripts || call.Details.Get(crawl.Method) != "" { // A POST is not sent twice.
 		return ""
 	}
 	details := call.Details
 	sent := cookieLine.ReplaceAllString(details.Get(crawl.ScriptHeaders)+details.Get(crawl.HeldHeaders), "")
 	_, query, _ := strings.Cut(call.URL, "?")
-	words := slices.DeleteFunc(longWord.FindAllString(sent+" "+query+" "+details.Get(crawl.Body), maxTokenWords), func(word string) bool {
+	words := slices.DeleteFunc(longWord.FindAllString(sent+" "+query, maxTokenWords), func(word string) bool {
 		return !strings.ContainsAny(word, "0123456789")
 	})
 	room := maxTokenAnswers
@@ -37,9 +37,6 @@ func (r *requests) tokenSource(call *resource) string {
 		if !earlier.forScripts || earlier.missed || answer == nil || answer.size() > crawl.MaxTokenAnswerBytes || weburl.Host(earlier.URL) != weburl.Host(call.URL) {
 			continue
 		} else if room--; slices.ContainsFunc(words, answer.has) {
-			if details.Get(crawl.Method) != "" && answer.header["Set-Cookie"] != nil { // The browser has got that session, and a POST takes the browser's.
-				return ""
-			}
 			return earlier.name
 		}
 	}

@@ -2,20 +2,29 @@ package pagetext
 
 import (
 	"bytes"
+	"strings"
 	"unicode"
 
 	"golang.org/x/net/html"
 	"golang.org/x/net/html/atom"
 )
 
-// ProseLetters counts the characters of a page's text, without spaces. It leaves out links, and the elements for menus and
+// maxLeadLetters is the length of a few words.
+const maxLeadLetters = 24
+
+// Prose returns a page's text without spaces, and the beginning of its longest piece. It leaves out links, and the elements for menus and
 // margins, so that neither a large template nor a box of links decides how much a page says. Some languages have no spaces between words.
-func ProseLetters(page []byte) (letters int64) {
+func Prose(page []byte) (text, lead string) {
+	var all strings.Builder
+	longest := ""
 	tokens := html.NewTokenizer(bytes.NewReader(page))
 	margins, inLink := 0, false
 	for kind := tokens.Next(); kind != html.ErrorToken; kind = tokens.Next() {
 		if kind == html.TextToken && margins == 0 && !inLink {
-			letters += countLetters(tokens.Text())
+			piece := strings.Map(withoutSpace, string(tokens.Text()))
+			if all.WriteString(piece); len(piece) > len(longest) {
+				longest = piece
+			}
 		} else if kind == html.StartTagToken || kind == html.EndTagToken {
 			name, _ := tokens.TagName()
 			switch opens := kind == html.StartTagToken; atom.Lookup(name) {
@@ -30,16 +39,15 @@ func ProseLetters(page []byte) (letters int64) {
 			}
 		}
 	}
-	return letters
+	letters := []rune(longest)
+	return all.String(), string(letters[:min(len(letters)/2, maxLeadLetters)]) // A teaser's last words may be cut.
 }
 
-func countLetters(text []byte) (letters int64) {
-	for _, r := range string(text) {
-		if !unicode.IsSpace(r) {
-			letters++
-		}
+func withoutSpace(r rune) rune {
+	if unicode.IsSpace(r) {
+		return -1
 	}
-	return letters
+	return r
 }
 
 func hasHref(tokens *html.Tokenizer) bool {

@@ -5,6 +5,7 @@ package pipeline
 import (
 	"net/http"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/harborlight/fairshare/internal/partition"
 	"github.com/harborlight/fairshare/internal/web/fetch"
@@ -26,7 +27,8 @@ func (r *response) measure(result *wire.Result) {
 	}
 	content := r.page()
 	if result.PageBytes = int64(len(content)); len(content) > 0 && result.PageBytes < min(r.task.HoldBelow, maxHeldBytes) {
-		result.Held = &wire.Held{Prose: pagetext.ProseLetters(content)}
+		text, lead := pagetext.Prose(content)
+		result.Held = &wire.Held{Prose: int64(utf8.RuneCountInString(text)), Lead: lead}
 	}
 }
 
@@ -43,13 +45,27 @@ func (v *visit) endsWithComparison(r *response) bool {
 	return true
 }
 
-// gainsNothing takes the outcome of a task's own request. It is true if that was a known visitor's, and the newcomer's answer stands.
-func gainsNothing(task *wire.Task, r *response, err error) bool {
+// unwanted takes the outcome of a task's own request. It returns nil unless that was a known visitor's, and the newcomer's answer stands.
+// A teaser is a part of its page. A longer answer without the newcomer's text may be a notice, as of a link that has been used.
+func unwanted(task *wire.Task, r *response, err error) *wire.Result {
 	if task.ProseToBeat == 0 {
-		return false
-	} else if err != nil || !r.isWholePage() {
-		return true
+		return nil
+	}
+	result := &wire.Result{Task: task.Id, GainsNothing: true}
+	if err != nil || !r.isWholePage() {
+		return result
 	}
 	content, isSmall := r.SmallContent()
-	return isSmall && pagetext.ProseLetters(content) <= task.ProseToBeat
+	text, _ := pagetext.Prose(content)
+	if isSmall && int64(utf8.RuneCountInString(text)) <= task.ProseToBeat {
+		return result
+	} else if result.ShowsOther = !isSmall || !strings.Contains(text, task.Lead); result.ShowsOther {
+		return result
+	}
+	return nil
+}
+
+// hasWalkedInVain is true of a known visitor who has got no ids, and so would ask in the seed's session.
+func hasWalkedInVain(task *wire.Task) bool {
+	return task.ProseToBeat > 0 && stepToIDs(task) == nil && len(ownIDs(task)) == 0
 }
