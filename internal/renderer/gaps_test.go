@@ -76,6 +76,20 @@ func TestACrawlGetsWhatAReaderCanReach(t *testing.T) {
 			next.onclick = () => (at += 10, show()); show();
 			setInterval(() => { left--; ` + draws + ` }, 1000)</script>`}}
 	}
+	// Three pages of five rows, which differ only in a number.
+	numbers := func(controls, row, more string) gap {
+		return gap{15, map[string]string{"/": prose + `<div>` + controls + `</div><table id=rows></table><p id=out><script>` + load + words + `let at = 0, left = 9000;
+			const row = (i) => ` + row + `;
+			const show = () => {
+				rows.innerHTML = [0, 1, 2, 3, 4].map((i) => "<tr><td class=t>" + row(i) + "<td><button data-n=" + (5 * at + i) + ">Show details</button>").join("");
+				for (const b of rows.querySelectorAll("button")) b.onclick = () => load(b.dataset.n).then((text) => out.textContent = text);
+			};
+			show(); ` + more + `</script>`}}
+	}
+	var years string
+	for n, name := range []string{"Early", "Middle", "Late"} {
+		years += fmt.Sprintf(`<p>%s<button onclick="at = %d; show()">Show year</button></p>`, name, n)
+	}
 	lookAlikes := map[string]string{"/": prose}
 	for n := range 12 {
 		lookAlikes["/"] += fmt.Sprintf(`<a href="/news/%d">More</a>`, n)
@@ -106,6 +120,9 @@ func TestACrawlGetsWhatAReaderCanReach(t *testing.T) {
 			next.onclick = () => (at += 3, show()); show()</script>`}},
 		"rows with a countdown":                auction(`for (const cell of rows.querySelectorAll(".left")) cell.textContent = "Ends in " + left + " s"`),
 		"rows that are drawn anew each second": auction(`show()`),
+		"rows that differ in a year":           numbers(years, `words(i) + " " + (2020 + at)`, ""),
+		"rows that differ in their countdown": numbers(`<button onclick="if (at < 2) at++, show()">Next</button>`, `"Platform " + i + ", in " + (left + 100 * at + i) + " s"`,
+			`setInterval(() => { left--; rows.querySelectorAll(".t").forEach((cell, i) => cell.textContent = row(i)) }, 1000)`),
 		"a menu that needs its button": {6, map[string]string{"/": prose + `<div><select id=year><option>0<option>1<option>2<option>3<option>4<option>5</select><button id=go>Show</button></div>
 			<p id=out><script>` + load + `go.onclick = () => load(year.value).then((text) => out.textContent = text)</script>`}},
 		"a pager above and below a list": {5, map[string]string{"/": prose + `<div id=list></div><script>` + load + `let at = 0;

@@ -97,7 +97,9 @@ func TestATeaserOrALoneNoticeWarnsAndTheAdviceGetsThePage(t *testing.T) {
 		j, lacking := lackingText(u, seed, host, c.pages)
 		j.warns(map[string]string{"cookies_forgotten": "1 http://" + host + c.sample})
 		same(t, host+" lacks", strings.Join(lacking, " "), map[string]string{"notice.test": c.sample}[host]) // A notice is no part of its page.
+		before := len(s.web.requests(host, ""))
 		j, lacking = lackingText(u, seed, host, c.pages, `"cookies": "all"`)
+		same(t, host+" is asked with all cookies", len(s.web.requests(host, ""))-before, len(strings.Fields("/robots.txt / /search /result "+c.pages)))
 		j.warns(nil)
 		same(t, host+" lacks with all cookies", len(lacking), 0)
 	}
@@ -131,7 +133,7 @@ func TestASoundSiteWithSessionsGetsFewSecondRequestsAndNoWarning(t *testing.T) {
 	spent := map[string]bool{}
 	for host, show := range map[string]change{
 		"box.test": func(_ http.ResponseWriter, _, text string, seen []string) string {
-			return text + strings.Repeat("<p>Welcome back.<aside>"+properText("/lately")+"</aside>", len(seen))
+			return text + strings.Repeat("<div>Welcome back. You have lately seen the front page.</div><aside>"+properText("/lately")+"</aside>", len(seen))
 		},
 		"once.test": func(_ http.ResponseWriter, url, text string, _ []string) string {
 			if spent[url] {

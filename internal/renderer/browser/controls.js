@@ -169,36 +169,45 @@
   // Each row of a list may have a button with the same label. The row's own text tells it from those of the list's other pages.
   // Two such buttons are no list, but a pager above and below one. A row becomes another only by a press of another control.
   const FEW_ROWS = 3;
-  const rowsByName = new Map(); // each row has its key, its words and numbers, and the places of those that tick
+  const rowsByName = new Map(); // each row has its key, its words and numbers, and by their places the first steps of those that tick
+  const listsOfPressed = new Set(); // the names whose rows hold the control that was pressed last
+  const rowElements = new Map(); // by name
   let pressedName, isNewPress;
   const isNumber = (word) => /^\p{Nd}/u.test(word);
-  const readRows = (namesakes) => {
+  const readRows = (name, namesakes) => {
     const holds = new Map(); // by element: how many of them
     for (const a of namesakes.flatMap((e) => lineage(e, 6))) holds.set(a, (holds.get(a) ?? 0) + 1);
-    return namesakes.map((e) => {
-      const all = text(lineage(e, 6).findLast((a) => holds.get(a) === 1) ?? e, 200);
-      return { key: all.slice(0, 60), words: (all.match(/\p{Nd}+([:.,]\p{Nd}+)*|[^\p{Nd}\s]+/gu) ?? []).slice(0, 16), ticks: new Set() };
+    rowElements.set(name, namesakes.map((e) => lineage(e, 6).findLast((a) => holds.get(a) === 1) ?? e));
+    return rowElements.get(name).map((e) => {
+      const all = text(e, 200);
+      const words = (all.match(/\p{Nd}+([:.,]\p{Nd}+)*|[^\p{Nd}\s]+/gu) ?? []).slice(0, 16);
+      return { key: all.slice(0, 60), words, ticks: new Map(), latest: words, seenAt: performance.now() };
     });
   };
   // A row that has only grown, as by the details that its button shows, has no changes.
   const changesOf = (old, row) => old.words.map((_, at) => at).filter((at) => !old.ticks.has(at) && old.words[at] !== row.words[at]);
-  // A word ticks, as a countdown does, if it changes before the first press. A number also ticks if it changes at the press of a row's button.
+  // A word ticks, as a countdown does, if it changes before the first press. A number also ticks if it changes at the press of a button in the same rows.
   // In both cases the row must keep a word that its neighbour lacks, or else the list may have been filled anew.
-  const noteTicks = (old, row, neighbour) => {
+  const noteTicks = (name, old, row, neighbour) => {
     const changes = changesOf(old, row);
-    const mayTick = (at) => pressedName === undefined || (rowsByName.has(pressedName) && isNumber(old.words[at]) && isNumber(row.words[at]));
+    const mayTick = (at) => pressedName === undefined || (listsOfPressed.has(name) && isNumber(old.words[at]) && isNumber(row.words[at]));
     const keepsOwn = old.words.some((word, at) => word === row.words[at] && word !== neighbour.words[at]);
-    if (keepsOwn && changes.every(mayTick)) changes.forEach((at) => old.ticks.add(at));
+    if (keepsOwn && changes.every(mayTick)) changes.forEach((at) => old.ticks.set(at, stepOf(old, row, at)));
   };
+  const stepOf = (old, row, at) => Math.abs(row.words[at] - old.latest[at]); // NaN for words, and for times such as 12:30
+  // A number that ticks may still be all that tells a list's pages apart. It then moves further than the time explains.
+  const jumps = (old, row) => [...old.ticks].some(([at, step]) => stepOf(old, row, at) > Math.max(step, 1) * (2 + (row.seenAt - old.seenAt) / 500));
   const rowKeys = (name, namesakes) => {
     if (namesakes.length < FEW_ROWS) return [];
     const known = rowsByName.get(name) ?? [];
-    const rows = readRows(namesakes);
-    if (rows.length === known.length) rows.forEach((row, i) => noteTicks(known[i], row, rows.at(i - 1)));
+    const rows = readRows(name, namesakes);
+    if (rows.length === known.length) rows.forEach((row, i) => noteTicks(name, known[i], row, rows.at(i - 1)));
     if (known.length < rows.length || (isNewPress && pressedName !== name)) {
-      const isSame = (old, row) => old && (row.key.startsWith(old.key) || (old.ticks.size > 0 && changesOf(old, row).length === 0));
+      const onlyTicks = (old, row) => old.ticks.size > 0 && changesOf(old, row).length === 0 && (listsOfPressed.has(name) || !jumps(old, row));
+      const isSame = (old, row) => old && (row.key.startsWith(old.key) || onlyTicks(old, row));
       rowsByName.set(name, rows.map((row, i) => (isSame(known[i], row) ? known[i] : row)));
     }
+    rows.forEach((row, i) => Object.assign(rowsByName.get(name)[i], { latest: row.words, seenAt: row.seenAt }));
     return rowsByName.get(name).map((row) => row.key);
   };
   tools.hasRows = () => rowsByName.size > 0;
@@ -269,6 +278,8 @@
     const e = (pressed = present.get(number));
     if (!e?.isConnected) return false;
     [counters, showsMore, pressedName, isNewPress] = [new WeakMap(), false, nameOf.get(e), true];
+    listsOfPressed.clear();
+    for (const [name, rows] of rowElements) if (rows.some((row) => row.contains(e))) listsOfPressed.add(name);
     [grown, replacedContent, itsFamily, endsList] = [[], false, family(e), lineage(e, 3).some(followsList)];
     if (!address(e)) bringIntoView(menu(e) ?? e);
     if (menu(e) || e.type === "range") {
