@@ -38,12 +38,14 @@ The records have no checksum of their own on that way, since all calls between n
 
 | | ecf4331f | 59220bbf | with this change |
 |---|---|---|---|
-| pages a second | 2,594; 2,906; 3,886 | 3,176; 3,364; 3,094 | 2,952; 3,027; 2,587 |
+| pages saved, thousands | 82; 85; 97 | 83; 84; 87 | 87; 89; 77 |
+| pages a second, from 10 s on | 2,594; 2,906; 3,886 | 3,176; 3,364; 3,094 | 2,952; 3,027; 2,587 |
 | pages per CPU-second | 1,125; 1,219; 1,387 | 1,140; 1,166; 1,158 | 1,233; 1,232; 1,055 |
 | the busiest worker, % of a core | 40; 35; 38 | 38; 38; 40 | 35; 38; 34 |
 | the largest worker, MiB | 203; 197; 216 | 209; 202; 212 | 247; 241; 265 |
 
-The holder needs about 45 MiB more, and no more CPU that we could see. **The rate was 7% to 16% below that of 59220bbf in each run.** That is within the spread of ecf4331f's own runs, and needs a quiet machine to decide.
+The holder needs about 45 MiB more, and no more CPU that we could see. **Whether the crawl is slower needs a quiet machine to decide.** It saved as many pages, but its rate from 10 s on was 7% to 16% below that of 59220bbf.
+With 8 workers on five very busy cores, 59220bbf saved 3,768, 4,266 and 3,896 pages a second, and this change 3,533, 3,999 and 5,234.
 We did not measure the holder's network. It receives at most about 8 MiB for each commit, and uploads as much.
 
 `many-borrowers` stood still from 180 s to 285 s with ecf4331f, and again after that. With this change and [the next](486-sealing-without-rounds.md) it saved 310,058 pages in five minutes, and passed its audit.

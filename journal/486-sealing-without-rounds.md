@@ -39,7 +39,8 @@ Each answer used to test every batch of mail against every part. A batch now rem
 
 ## Measured
 64 parts committed 290 spans a second, at 1,160 pages a second, on three cores of a shared machine and a mock store of uneven latency. In one run of 200 s, 110 to 280 MB were unsealed, without a trend. Sealers read 1.08 bytes for each that they wrote, entries and logs included. The download had each of 231,973 pages once.
-The prototype, which had rounds, had sealed half of its bytes after 270 s of such a load. [On separate machines](487-the-mail-of-a-giant.md), sealing kept up with 28,000 pages a second.
+This change's own gain is from one more run of 100 s with it and one without. Both saved about 825 MB. With rounds, 778 MB were unsealed at the end, and rising. Without, it was 205 MB.
+[On separate machines](487-the-mail-of-a-giant.md), sealing kept up with 28,000 pages a second.
 
 ## Tests that were replaced
 Two tests asserted how rounds were cut. One now expects half of all runners, and not of the idle ones, since jobs no longer begin together. The other gives its jobs stretches.
