@@ -168,6 +168,7 @@ func (g *Gate) assumeWorst(c *claim) {
 	}
 	if open > 0 {
 		lost := unknownEnd(g.now)
+		lost.assumed = true
 		lost.held = c.limits.delay // It must not keep the quick connection from others.
 		c.ends = append(slices.Repeat(ends{lost}, open), c.ends...)
 		c.host.replaceRests(c)

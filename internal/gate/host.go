@@ -120,7 +120,9 @@ func (g *Gate) grantBegins(c *claim) instant {
 	begin := max(g.earliest(h, c.limits.delay), g.afterLoss(c), c.laneBegins())
 	refused := g.fullRestsUntil(c) > g.now
 	for _, r := range h.rests {
-		if refused && r.by != c.arrival {
+		// A dead worker's last request ended a second or more before its lease did. A further second would make
+		// its crawls recover too late, so an end that is only assumed is followed by the crawls' own delays. See bug 5321.
+		if refused && r.by != c.arrival && !r.assumed {
 			begin = max(begin, r.at+restAfterRefusal)
 		}
 		switch {

@@ -28,10 +28,11 @@ func (l limits) rest(took time.Duration) time.Duration { return Rest(took, l.emb
 
 // An end is the end of a turn's last request.
 type end struct {
-	at   instant
-	took time.Duration // the server, for that request
-	page bool          // the turn counts as a page: it had one, or its crawl has no short rests
-	held time.Duration // see ticket.held
+	at      instant
+	took    time.Duration // the server, for that request
+	page    bool          // the turn counts as a page: it had one, or its crawl has no short rests
+	held    time.Duration // see ticket.held
+	assumed bool          // it stands for any request that a lease which has ended may have had open
 }
 
 func unknownEnd(at instant) end { return end{at: at, took: unknown, page: true} }
@@ -41,7 +42,7 @@ func (e end) encode(now instant) *wire.GateEnd {
 }
 
 func decodeEnd(now instant, e *wire.GateEnd) end {
-	return end{now - time.Duration(e.Ago), time.Duration(e.Took), e.Page, time.Duration(e.Held)}
+	return end{now - time.Duration(e.Ago), time.Duration(e.Took), e.Page, time.Duration(e.Held), false}
 }
 
 // ends lists those of the latest turns, newest first.

@@ -191,7 +191,7 @@ func (e *entry) end(at instant, turn *Turn, ended instant) {
 		e.requests -= int32(turn.urls)
 	}
 	l := e.limits()
-	last := end{ended, turn.took, turn.hadPage || !l.quick(), turn.ticket.held}
+	last := end{ended, turn.took, turn.hadPage || !l.quick(), turn.ticket.held, false}
 	if ended != 0 {
 		e.ends, e.table.lastEnd = e.ends.with(last).resting(at, l, l.connections), max(e.table.lastEnd, ended)
 		if turn.took != unknown {
