@@ -12,7 +12,7 @@ Each page has [a visitor of its own](160-one-visitor-for-each-page.md). A site t
 | Prose is the letters outside links, `nav`, `header`, `footer` and `aside` | With a menu of 300 words, no article of 300 doubles its page. A box of recent pages is made of links. Letters also count where words have no spaces |
 | The first page of each kind is a sample, then its 5th, 10th, 20th and so on | One sample for a site is usually "About us", which is no teaser. The samples share a budget of two, and one for every eight pages |
 | The known visitor walks to the page by `HEAD` | The seed's session would take one request in place of two or three, and lost: see below |
-| The second answer must have the beginning of the first's longest paragraph | A teaser is a part of its page. Otherwise either answer may be a notice, so the first stands, with the warning |
+| The second answer must have the first's pictures, and the beginning of each of its paragraphs | A teaser is a part of its page. The longest paragraph alone may be the site's motto. Otherwise either answer may be a notice, so the first stands, with the warning |
 | After a teaser, every page is compared | That ends after 20 pages in a row that gained nothing |
 | A page with under half the prose of any before it is compared too | A lone notice needs the session of the page before it. No sample would find it. Prose is counted only in samples, and in pages that are the shortest so far |
 

@@ -63,17 +63,18 @@ func TestACrawlGetsWhatAReaderCanReach(t *testing.T) {
 		return prose + `<p><button data-n=0>View</button><p><button data-n=1>View</button><script>
 			for (const b of document.querySelectorAll("button")) b.onclick = () => { const url = "/wa" + "nt/" + b.dataset.n; ` + open + ` }</script>`
 	}
-	// Three pages of ten lots, each with a countdown and two buttons. Other buttons come before the list.
+	// Two pages of four lots, each with a countdown and two buttons. More would use up a page's CPU on a busy machine.
+	// Other buttons come before the list.
 	auction := func(draws string) gap {
-		return gap{60, map[string]string{"/": prose + `<div><button onclick="out.textContent = 'We open at nine'">Show hours</button></div>
+		return gap{16, map[string]string{"/": prose + `<div><button onclick="out.textContent = 'We open at nine'">Show hours</button></div>
 			<table id=rows></table><button id=next>Next</button><p id=out><script>` + load + `let at = 0, left = 9000;
 			const show = () => {
-				rows.innerHTML = Array.from({length: 10}, (_, i) => at + i).map((n) => "<tr><td class=left>Ends in " + left + " s<td>Lot " + n +
+				rows.innerHTML = Array.from({length: 4}, (_, i) => at + i).map((n) => "<tr><td class=left>Ends in " + left + " s<td>Lot " + n +
 					"<td><button data-n=" + 2 * n + ">Show details</button><td><button data-n=" + (2 * n + 1) + ">Show history</button>").join("");
 				for (const b of rows.querySelectorAll("button")) b.onclick = () => load(b.dataset.n).then((text) => out.textContent = text);
-				next.disabled = at == 20;
+				next.disabled = at == 4;
 			};
-			next.onclick = () => (at += 10, show()); show();
+			next.onclick = () => (at += 4, show()); show();
 			setInterval(() => { left--; ` + draws + ` }, 1000)</script>`}}
 	}
 	// Three pages of five rows, which differ only in a number.

@@ -4,6 +4,7 @@ package pipeline
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -56,10 +57,13 @@ func unwanted(task *wire.Task, r *response, err error) *wire.Result {
 		return result
 	}
 	content, isSmall := r.SmallContent()
-	text, _ := pagetext.Prose(content)
+	text, leads := pagetext.Prose(content)
+	isLacking := func(lead string) bool {
+		return lead == "" || !strings.Contains(text, lead) && !strings.Contains(leads, lead)
+	}
 	if isSmall && int64(utf8.RuneCountInString(text)) <= task.ProseToBeat {
 		return result
-	} else if result.ShowsOther = !isSmall || !strings.Contains(text, task.Lead); result.ShowsOther {
+	} else if result.ShowsOther = !isSmall || slices.ContainsFunc(strings.Split(task.Lead, "\n"), isLacking); result.ShowsOther {
 		return result
 	}
 	return nil
