@@ -41,4 +41,5 @@ The checks also compared each replaced test with its old form. They found about 
 - By reading, a failed page can enter a backlog too deep if its parent's shorter way was unread.
 - An imported 404 within a minute of a 200 replays as the 200.
 - Two menus with one button give 6 of their 12 combinations, without a warning.
-- `lab/promises` accepts a partial answer without checking that an outage explains it.
+- The first 32 sign-ins at a provider with 100 keys delayed another tenant's start by 2 to 3 s, on two busy cores.
+- Two of 2,700 public requests for fuzzed imported records were cut without an answer.

@@ -334,6 +334,8 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 500 | [A few pages are asked for twice, to find teasers](500-asking-twice-for-teasers.md) |
 | 501 | [A polite page is the first on its connection](501-a-page-is-first-on-its-connection.md) |
 | 502 | [Where the CPU of a WordPress page's render goes](502-where-a-wordpress-render-goes.md) |
+| 510 | [The runs at full size](510-the-runs-at-full-size.md) |
+| 511 | [The independent checks of the fixes for shares, sealing and capture](511-the-checks-of-the-fixes-for-speed.md) |
 
 ## Bugs
 Each bug that was known at format 8 or found since has a file in [bugs](bugs). An earlier one stands at the end of the decision that it changed. "Open" there means open at the time; the [known issues](../docs/known-issues.md) are those of today.

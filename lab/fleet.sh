@@ -21,7 +21,7 @@
 #   FLEET_FLAGS  more flags for the coordinators
 #   FLEET_WORKER each worker's cores, slots and memory (1 64 512MiB)
 #   FLEET_DNS    if set, workers look the sites up, as a workload with "dns: true" expects. That needs root
-#                and iptables, and leaves a route and rules for 240.0.0.0/4 on the workers' machines.
+#                and iptables, and leaves a route, rules for 240.0.0.0/4 and a larger nf_conntrack_max on the workers' machines.
 #                The first machine with sites then serves the third parties, and the others all else
 #
 # scripts/ceph.sh describes Ceph's settings.
@@ -84,6 +84,8 @@ route_sites() {
 		done
 		printf '%s\n' COMMIT '*filter' '-I OUTPUT -d 240.0.0.0/4 -j DROP' COMMIT
 	} | iptables-restore --noflush
+	# Those rules track every connection, and the kernel drops new ones once its table is full.
+	sysctl -qw net.netfilter.nf_conntrack_max=2000000
 }
 
 # start_workers LINE COUNT RACK

@@ -1,9 +1,12 @@
 package share
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"testing"
+
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func TestPoliteCrawlsLeaveAMachineThatIsAlwaysLate(t *testing.T) {
@@ -35,4 +38,22 @@ func TestPoliteCrawlsLeaveAMachineThatIsAlwaysLate(t *testing.T) {
 			t.Errorf("%s: a minute after its waits, it still gets no new crawl", name)
 		}
 	}
+}
+
+func TestCrawlsDoNotSoonReturnToAMachineThatWasLateUnderTheirLoad(t *testing.T) {
+	p := NewPlanner()
+	waits := func(wait float64) func(float64) (float64, float64) {
+		return func(float64) (float64, float64) { return wait, 0.16 }
+	}
+	late, well := newMachine(p, "late", 2, waits(0.045)), newMachine(p, "well", 6, waits(0.004))
+	late.holdPolite(4)
+	var breach error
+	for minute := range 4 { // It is late in every other minute, as it is whenever it has crawls.
+		late.cpu = waits([]float64{0.045, 0.004}[minute%2])
+		runMachines(p, float64(60*minute), float64(60*minute+60), late, well)
+	}
+	if p.Load("late0") < math.MaxFloat64 {
+		breach = errors.New("it gets crawls again a minute after it was late for the second time")
+	}
+	knownbug.Shows(t, "5285", breach)
 }

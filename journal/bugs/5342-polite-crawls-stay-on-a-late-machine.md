@@ -11,6 +11,6 @@ Status: mended
 **Fix.** A machine is *sluggish* once its workers have waited over 20 ms on average for ten seconds or more, and four times as long as most workers. Its crawls move to other workers as far as they fit there, and new crawls avoid it. It keeps its slots for giants' loans.
 We paused two of eight workers for 70 ms in every 140. Their polite crawls made 88% of their requests at ecf4331f, and now make all. The waits of that real machine were not recorded.
 
-**Cost.** One hand-over for each crawl that moves. A giant that fits on no single worker stays with its holder.
+**Cost.** A hand-over for each crawl that moves, and more if it [returns](5285-crawls-return-to-a-late-machine.md). A giant that fits on no single worker stays with its holder.
 
 **Test.** `TestPoliteCrawlsLeaveAMachineThatIsAlwaysLate` in `internal/share`.
