@@ -17,7 +17,7 @@ Still wrong: Shares fall short on 1,000 workers, on busy cores, and at shared ho
 The second cause grew worse with format 11, and [a brake](../188-a-brake-for-heavy-tenants.md) mends it: the polite crawls keep 98%. Two threads for each worker did as much in one run, but that only gives the workers more cores.
 The miss on 1,000 workers was not reproduced, since those need 25 cores. [477](../477-the-slowest-small-crawls.md#short-crawls-at-a-full-host) traces those at shared hosts.
 
-[Three runs of the design target](../370-where-the-time-goes.md#what-stands-in-the-way) showed it on 1,000 workers, with crowded addresses that stalled for minutes. [With 4505 to 4513 mended](../510-the-runs-at-full-size.md#the-main-job), one crawl of 9,700 missed its share in two runs.
+[Three runs of the design target](../370-where-the-time-goes.md#what-stands-in-the-way) showed it on 1,000 workers, with crowded addresses that stalled for minutes. [With 4505 to 4513 mended](../510-the-runs-at-full-size.md#the-main-job), one crawl of 9,700 missed its share in two runs. Beside one crawl of 62,000 pages a second, 11 of 200 did.
 
 **Busy cores** were reproduced with four workers of 32 slots, four giants and 30 small crawls a minute, on one core beside programs that only spin. Each cell is one run of two to four minutes, and other tests shared the core at times.
 It has the median giant's worst share in 30 s, and the starts' p99.
