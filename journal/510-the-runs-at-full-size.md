@@ -92,7 +92,7 @@ The one embed before robots.txt was at a third party. We did not trace it.
 **The first run filled the store, and stopped every tenant's crawls.** 288 GB lay in 13,187 packs of about 22 MB, since each commit of a part stored all its unconfirmed mail again ([5360](bugs/5360-mail-fills-the-store.md)). One machine had never shown that, because its parts' mail was confirmed at once.
 Our first guess was only that the root had too little room for mail. That was true too ([5361](bugs/5361-a-full-root-is-sent-mail-in-vain.md)).
 
-**In the second run the other crawls stood still for 10 to 48 s at a time,** which are multiples of the timeout for connecting. The lab reaches its sites through NAT, so the kernel tracks each connection and lookup, and drops new ones beyond 262,144.
+**In the second run the other crawls stood still for 10 to 48 s at a time,** which fits connections that timed out after 10 s each. The lab reaches its sites through NAT, so the kernel tracks each connection and lookup, and drops new ones beyond 262,144.
 We had not recorded that table. In the third run, with room for two million, each machine had 277,000 to 414,000 entries, and those stops were gone. So we put them down to the table. A cluster behind a firewall has the same limit, and [the manual](../docs/sizing.md#workers) now names it.
 
 **In the third run** the 11 crawls lost their time in late turns, of up to 1.9 s each. They were on eight machines. The busiest workers used 90% of their cores in the earlier runs, so we suspect waits for the CPU beside the large crawl, but did not trace that.
